@@ -2736,8 +2736,11 @@ func (*Result_Error) isResult_Result() {}
 type Error struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The gRPC status code, such as 3 for invalid_argument.
-	Code          uint32 `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
-	Message       string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Code    uint32 `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// For a get that gives unavailable because the reservation is past its expiry, and keeps its room until a stopwatch
+	// has counted its ttl. Its holder can release it, and reserve under a new id in the same atomic batch.
+	Overdue       *Reservation `protobuf:"bytes,3,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2784,6 +2787,13 @@ func (x *Error) GetMessage() string {
 		return x.Message
 	}
 	return ""
+}
+
+func (x *Error) GetOverdue() *Reservation {
+	if x != nil {
+		return x.Overdue
+	}
+	return nil
 }
 
 var File_headroom_v1_admission_proto protoreflect.FileDescriptor
@@ -3004,10 +3014,11 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\n" +
 	"expires_in\x18\a \x01(\v2\x19.google.protobuf.DurationR\texpiresInB\b\n" +
 	"\x06resultB\v\n" +
-	"\t_outdated\"5\n" +
+	"\t_outdated\"i\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage*\xd7\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x122\n" +
+	"\aoverdue\x18\x03 \x01(\v2\x18.headroom.v1.ReservationR\aoverdue*\xd7\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_LINK_FULL\x10\x01\x12\x1b\n" +
@@ -3148,33 +3159,34 @@ var file_headroom_v1_admission_proto_depIdxs = []int32{
 	4,  // 43: headroom.v1.Result.reservation:type_name -> headroom.v1.Reservation
 	30, // 44: headroom.v1.Result.error:type_name -> headroom.v1.Error
 	32, // 45: headroom.v1.Result.expires_in:type_name -> google.protobuf.Duration
-	7,  // 46: headroom.v1.AdmissionService.Reserve:input_type -> headroom.v1.ReserveRequest
-	9,  // 47: headroom.v1.AdmissionService.Release:input_type -> headroom.v1.ReleaseRequest
-	11, // 48: headroom.v1.AdmissionService.Extend:input_type -> headroom.v1.ExtendRequest
-	13, // 49: headroom.v1.AdmissionService.Modify:input_type -> headroom.v1.ModifyRequest
-	15, // 50: headroom.v1.AdmissionService.Get:input_type -> headroom.v1.GetRequest
-	17, // 51: headroom.v1.AdmissionService.List:input_type -> headroom.v1.ListRequest
-	26, // 52: headroom.v1.AdmissionService.Batch:input_type -> headroom.v1.BatchRequest
-	26, // 53: headroom.v1.AdmissionService.BatchStream:input_type -> headroom.v1.BatchRequest
-	22, // 54: headroom.v1.AdmissionService.ListEvents:input_type -> headroom.v1.ListEventsRequest
-	22, // 55: headroom.v1.AdmissionService.WatchEvents:input_type -> headroom.v1.ListEventsRequest
-	19, // 56: headroom.v1.AdmissionService.ListRejections:input_type -> headroom.v1.ListRejectionsRequest
-	8,  // 57: headroom.v1.AdmissionService.Reserve:output_type -> headroom.v1.ReserveResponse
-	10, // 58: headroom.v1.AdmissionService.Release:output_type -> headroom.v1.ReleaseResponse
-	12, // 59: headroom.v1.AdmissionService.Extend:output_type -> headroom.v1.ExtendResponse
-	14, // 60: headroom.v1.AdmissionService.Modify:output_type -> headroom.v1.ModifyResponse
-	16, // 61: headroom.v1.AdmissionService.Get:output_type -> headroom.v1.GetResponse
-	18, // 62: headroom.v1.AdmissionService.List:output_type -> headroom.v1.ListResponse
-	27, // 63: headroom.v1.AdmissionService.Batch:output_type -> headroom.v1.BatchResponse
-	27, // 64: headroom.v1.AdmissionService.BatchStream:output_type -> headroom.v1.BatchResponse
-	23, // 65: headroom.v1.AdmissionService.ListEvents:output_type -> headroom.v1.ListEventsResponse
-	23, // 66: headroom.v1.AdmissionService.WatchEvents:output_type -> headroom.v1.ListEventsResponse
-	20, // 67: headroom.v1.AdmissionService.ListRejections:output_type -> headroom.v1.ListRejectionsResponse
-	57, // [57:68] is the sub-list for method output_type
-	46, // [46:57] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	4,  // 46: headroom.v1.Error.overdue:type_name -> headroom.v1.Reservation
+	7,  // 47: headroom.v1.AdmissionService.Reserve:input_type -> headroom.v1.ReserveRequest
+	9,  // 48: headroom.v1.AdmissionService.Release:input_type -> headroom.v1.ReleaseRequest
+	11, // 49: headroom.v1.AdmissionService.Extend:input_type -> headroom.v1.ExtendRequest
+	13, // 50: headroom.v1.AdmissionService.Modify:input_type -> headroom.v1.ModifyRequest
+	15, // 51: headroom.v1.AdmissionService.Get:input_type -> headroom.v1.GetRequest
+	17, // 52: headroom.v1.AdmissionService.List:input_type -> headroom.v1.ListRequest
+	26, // 53: headroom.v1.AdmissionService.Batch:input_type -> headroom.v1.BatchRequest
+	26, // 54: headroom.v1.AdmissionService.BatchStream:input_type -> headroom.v1.BatchRequest
+	22, // 55: headroom.v1.AdmissionService.ListEvents:input_type -> headroom.v1.ListEventsRequest
+	22, // 56: headroom.v1.AdmissionService.WatchEvents:input_type -> headroom.v1.ListEventsRequest
+	19, // 57: headroom.v1.AdmissionService.ListRejections:input_type -> headroom.v1.ListRejectionsRequest
+	8,  // 58: headroom.v1.AdmissionService.Reserve:output_type -> headroom.v1.ReserveResponse
+	10, // 59: headroom.v1.AdmissionService.Release:output_type -> headroom.v1.ReleaseResponse
+	12, // 60: headroom.v1.AdmissionService.Extend:output_type -> headroom.v1.ExtendResponse
+	14, // 61: headroom.v1.AdmissionService.Modify:output_type -> headroom.v1.ModifyResponse
+	16, // 62: headroom.v1.AdmissionService.Get:output_type -> headroom.v1.GetResponse
+	18, // 63: headroom.v1.AdmissionService.List:output_type -> headroom.v1.ListResponse
+	27, // 64: headroom.v1.AdmissionService.Batch:output_type -> headroom.v1.BatchResponse
+	27, // 65: headroom.v1.AdmissionService.BatchStream:output_type -> headroom.v1.BatchResponse
+	23, // 66: headroom.v1.AdmissionService.ListEvents:output_type -> headroom.v1.ListEventsResponse
+	23, // 67: headroom.v1.AdmissionService.WatchEvents:output_type -> headroom.v1.ListEventsResponse
+	20, // 68: headroom.v1.AdmissionService.ListRejections:output_type -> headroom.v1.ListRejectionsResponse
+	58, // [58:69] is the sub-list for method output_type
+	47, // [47:58] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_admission_proto_init() }

@@ -24,6 +24,26 @@ exec unshare --mount sh -c 'mount -t tmpfs none /sys/class && mkdir /sys/class/r
 	mount --bind "$0/boot_id" /proc/sys/kernel/random/boot_id && exec "$@"' '%s' '%s' "$@"
 `
 
+// withOwnKernel returns such a program, and the way to set what its next start reads.
+func withOwnKernel(t *testing.T) (program string, boot func(id, battery string)) {
+	t.Helper()
+	dir := t.TempDir()
+	boot = func(id, battery string) {
+		check(t, os.WriteFile(filepath.Join(dir, "boot_id"), []byte(id+"\n"), 0o600))
+		check(t, os.WriteFile(filepath.Join(dir, "since_epoch"), []byte(battery+"\n"), 0o600))
+	}
+	boot("first", "1000")
+	program = filepath.Join(dir, "headroom")
+	allow := noForks()
+	err := os.WriteFile(program, fmt.Appendf(nil, ownKernel, dir, binary), 0o700)
+	allow()
+	check(t, err)
+	if out, err := exec.CommandContext(t.Context(), program, "version").CombinedOutput(); err != nil {
+		t.Skipf("this user cannot make a mount namespace: %s", out)
+	}
+	return program, boot
+}
+
 // The only node is off until its reservation has expired, and comes back with a new kernel, whose stopwatch has seen nothing.
 func TestOnlyATrustedBatteryClockFreesWhatExpiredInABlackout(t *testing.T) {
 	t.Parallel()
@@ -31,20 +51,7 @@ func TestOnlyATrustedBatteryClockFreesWhatExpiredInABlackout(t *testing.T) {
 	for _, trust := range []bool{true, false} {
 		t.Run(fmt.Sprint("trust_rtc is ", trust), func(t *testing.T) {
 			t.Parallel()
-			dir := t.TempDir()
-			boot := func(id, battery string) {
-				check(t, os.WriteFile(filepath.Join(dir, "boot_id"), []byte(id+"\n"), 0o600))
-				check(t, os.WriteFile(filepath.Join(dir, "since_epoch"), []byte(battery+"\n"), 0o600))
-			}
-			boot("first", "1000")
-			program, allow := filepath.Join(dir, "headroom"), noForks()
-			err := os.WriteFile(program, fmt.Appendf(nil, ownKernel, dir, binary), 0o700)
-			allow()
-			check(t, err)
-			if out, err := exec.CommandContext(t.Context(), program, "version").CombinedOutput(); err != nil {
-				t.Skipf("this user cannot make a mount namespace: %s", out)
-			}
-
+			program, boot := withOwnKernel(t)
 			s := startSiteOf(t, program, fmt.Sprintf("%s\ntrust_rtc: %v\nmax_ttl: 1h\nlinks: [{id: l, capacity: 1Gbps}]\nedges: [{id: e, paths: {p: [l]}}]", trusted, trust))
 			time.Sleep(2 * clock.BatteryPeriod)
 			edge := s.clients["e"]

@@ -60,8 +60,10 @@ type viewer struct {
 	waitsUntil time.Time // It waits for quota until then.
 	foundAt    time.Time // The edge showed its reservation at most so late, by its own clock.
 	heldUntil  time.Time // That lasts at least until then, by the stopwatch.
-	elsewhere  []string  // These of its ids are live on other paths.
+	elsewhere  []string  // These of its ids are live on other paths, or overdue.
 	returning  bool      // One of them has ended.
+
+	overdue *v1.Reservation // It is the viewer's own on this path, and keeps its room past its expiry, as after a blackout.
 }
 
 // ids counts the series. Its first half is shared by all paths, and its second is the path's own, since others may use up the first.
@@ -126,7 +128,7 @@ func (v *viewer) wait() *durationpb.Duration { return durationpb.New(max(0, time
 
 // find returns the viewer's live reservation, or nil. Most viewers have not paused, so their own id is tried alone.
 func (v *viewer) find(ctx context.Context) (*v1.Reservation, error) {
-	v.elsewhere = nil
+	v.elsewhere, v.overdue = nil, nil
 	if live, err := v.findAmong(ctx, 0, 1); live != nil || err != nil {
 		return live, err
 	}
@@ -143,8 +145,12 @@ func (v *viewer) findAmong(ctx context.Context, from, to int) (*v1.Reservation, 
 		return nil, err
 	}
 	for _, result := range answer.Results {
-		switch live, code := result.GetReservation(), codes.Code(result.GetError().GetCode()); {
+		switch live, code, overdue := result.GetReservation(), codes.Code(result.GetError().GetCode()), result.GetError().GetOverdue(); {
 		case code == codes.NotFound, code == codes.DataLoss:
+		case overdue != nil:
+			if v.elsewhere = append(v.elsewhere, overdue.Id); overdue.Owner == v.owner && overdue.Path == v.path {
+				v.overdue = overdue
+			}
 		case live != nil && live.Owner == v.owner && live.Path != v.path:
 			v.elsewhere = append(v.elsewhere, live.Id)
 		default:
@@ -160,12 +166,16 @@ func (v *viewer) findAmong(ctx context.Context, from, to int) (*v1.Reservation, 
 
 func (v *viewer) admit(ctx context.Context) error {
 	request := &v1.ReserveRequest{Path: v.path, Kbps: v.kbps, Class: v.class, Owner: v.owner, Ttl: durationpb.New(v.ttl), Wait: v.wait()}
+	reserve := v.reserve
+	if v.overdue != nil {
+		reserve = v.replaceOverdue
+	}
 	for n := range v.ids() {
 		if request.Id = v.nthID(n); slices.Contains(v.elsewhere, request.Id) {
 			continue
 		}
 		sent := stopwatch.Now()
-		switch answer, err := v.reserve(ctx, request); {
+		switch answer, err := reserve(ctx, request); {
 		case status.Code(err) == codes.FailedPrecondition, status.Code(err) == codes.DataLoss: // This id has ended.
 			v.returning = true
 		case err != nil:
@@ -185,6 +195,28 @@ func (v *viewer) reserve(ctx context.Context, request *v1.ReserveRequest) (*v1.R
 		answer := new(v1.ReserveResponse)
 		return answer, v.edge.Invoke(ctx, v1.AdmissionService_Reserve_FullMethodName, dated, answer)
 	})
+}
+
+// replaceOverdue is reserve in the room of the overdue reservation. If it is the wall clocks that are wrong, a piece
+// may still be on its way under that one. So it ends only as the next begins, and the rate does not fall yet.
+func (v *viewer) replaceOverdue(ctx context.Context, request *v1.ReserveRequest) (*v1.ReserveResponse, error) {
+	request.Kbps = max(request.Kbps, v.overdue.Kbps)
+	answer, err := new(dating.Clock).Atomic([]*v1.Operation{
+		{Call: &v1.Operation_Release{Release: &v1.ReleaseRequest{Id: v.overdue.Id, Revision: v.overdue.Revision}}},
+		{Call: &v1.Operation_Reserve{Reserve: request}},
+		{Call: &v1.Operation_Get{Get: &v1.GetRequest{Id: request.Id}}},
+	}, time.Now(), func(dated *v1.BatchRequest) (*v1.BatchResponse, error) {
+		answer := new(v1.BatchResponse)
+		return answer, v.edge.Invoke(ctx, v1.AdmissionService_Batch_FullMethodName, dated, answer)
+	})
+	if err != nil {
+		return nil, err
+	}
+	reserved, read := answer.Results[1], answer.Results[2]
+	if rejected := reserved.GetRejected(); rejected != nil {
+		return nil, rejectedError{rejected}
+	}
+	return &v1.ReserveResponse{Result: &v1.ReserveResponse_Admitted{Admitted: reserved.GetAdmitted()}, ExpiresIn: read.ExpiresIn}, client.ResultError(reserved)
 }
 
 func (v *viewer) renew(ctx context.Context, live *v1.Reservation) error {

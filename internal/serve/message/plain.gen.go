@@ -257,6 +257,10 @@ func (w *plainWriter) error(m *headroomv1.Error) {
 	w.uint32(m.GetCode())
 	w.raw(`"message":`)
 	w.string(m.GetMessage())
+	if m != nil && m.Overdue != nil {
+		w.raw(`"overdue":`)
+		w.reservation(m.GetOverdue())
+	}
 	w.end('}')
 }
 

@@ -186,7 +186,11 @@ func listEventsResponse(a *call.Answer, oneTenant *bool) *v1.ListEventsResponse 
 func (b *batch) result(op call.Op, a *call.Answer) *v1.Result {
 	switch {
 	case failed(a):
-		return &v1.Result{Result: &v1.Result_Error{Error: errorMessage(a)}}
+		failure := errorMessage(a)
+		if op == call.Get && a.Reservation.ID != "" {
+			failure.Overdue = reservation(&a.Reservation, a.Plan)
+		}
+		return &v1.Result{Result: &v1.Result_Error{Error: failure}}
 	case a.Outcome == call.Rejected:
 		return &v1.Result{Result: &v1.Result_Rejected{Rejected: rejection(a)}}
 	case op == call.Release:

@@ -80,6 +80,19 @@ func (d *Desk) mayHaveExpired(r call.Request) bool {
 	return state == book.Live && entry.Expires <= d.Clock.Now() && !d.expired(entry)
 }
 
+// showOverdue answers such a request. A Get is also shown the reservation, so that its holder can take the room back.
+func (d *Desk) showOverdue(r *call.Request) *call.Answer {
+	k := keyOf(r)
+	entry, _ := d.Find(k)
+	if r.Op != call.Get || d.isAnothers(k, r) || !d.Router.RouteOf(&entry).Named {
+		return &maybeOver
+	}
+	d.reply = maybeOver
+	d.reply.Plan = d.Router.Plan
+	d.present(&d.reply.Reservation, k, string(d.Text(k)), &entry)
+	return &d.reply
+}
+
 // CaughtUpOnExpiry reports whether use is free of all that has expired. After a start it is not:
 // the log holds everything since its last base.
 func (d *Desk) CaughtUpOnExpiry() bool {

@@ -195,7 +195,7 @@ func (d *Desk) screen(r *call.Request) *call.Answer {
 	case waiting >= maxWaitingReleases, d.Log.Pending() > maxUnwritten, waiting >= maxWaiting && r.Op != call.Release:
 		return &overloaded
 	case (d.Clock.Passed() < d.Clock.Now() || len(d.Clock.Count().Leaps()) > 0) && d.mayHaveExpired(*r):
-		return &maybeOver
+		return d.showOverdue(r)
 	}
 	return nil
 }
