@@ -49,7 +49,7 @@ func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
 	if p.Trusted {
 		c.told = max(c.told, s.origin)
 	}
-	timed := p.Nonce == c.nonce && p.Sent >= 0 && p.Sent <= c.mono
+	timed := c.timed(p)
 	switch {
 	case timed:
 		s.margin = c.mono.Sub(p.Sent) / 2

@@ -63,3 +63,20 @@ func (c *Clock) sight(s sample, p *wire.Pong) {
 		c.count.sight(s.reading, c.origin+unit.Time(p.Sent))
 	}
 }
+
+// Question is a ping whose reply HearStopwatch can date.
+func (c *Clock) Question() *wire.Ping { return &wire.Ping{Nonce: c.nonce, Sent: c.mono} }
+
+// HearStopwatch takes only the stopwatch's reading from a reply, which may be that of a node with no say in the time.
+func (c *Clock) HearStopwatch(p *wire.Pong) {
+	s := sample{reading: Reading{p.Stopwatch, p.Shows}, margin: c.mono.Sub(p.Sent) / 2}
+	s.origin = (p.Time - unit.Time(c.mono)).Add(s.margin)
+	if c.count.read(s.reading, c.moment()); c.timed(p) {
+		c.sight(s, p)
+	}
+}
+
+// timed reports whether a reply is to a question that still counts.
+func (c *Clock) timed(p *wire.Pong) bool {
+	return p.Nonce == c.nonce && p.Sent >= 0 && p.Sent <= c.mono
+}

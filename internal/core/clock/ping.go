@@ -46,7 +46,7 @@ func (c *Clock) Poll(send func(unit.NodeID, *wire.Ping)) unit.Mono {
 	for i, s := range c.samples[:c.asked] {
 		vague := c.fresh(s) && s.margin > Accuracy // A slow reply delays every expiry until it is replaced.
 		if c.pingAll || !c.trusted || i == c.cursor || vague {
-			send(s.peer, &wire.Ping{Nonce: c.nonce, Sent: c.mono})
+			send(s.peer, c.Question())
 		}
 	}
 	c.pingAll, c.pingAt = false, c.mono.Add(calmPeriod)

@@ -20,7 +20,7 @@ type Sighting struct {
 	At      unit.Time `pb:"2" since:"8"`
 }
 
-// mostSightings leaves room for the peers' stopwatches, and for some of those that stand in for them.
+// mostSightings leaves room for the peers' stopwatches, two steward machines', the battery clock and a stand-in's.
 const mostSightings = 8
 
 // tape measures forward from some sightings.

@@ -244,6 +244,9 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		n.comparePlans(from, m.Plan)
 	case *wire.Pong:
 		n.hearTime(from, m)
+		if nodes := n.Plan().Nodes; int(from) < len(nodes) && nodes[from].StewardMachine {
+			n.clock.HearStopwatch(m)
+		}
 		n.reach.answered(from)
 		n.comparePlans(from, m.Plan)
 		n.plans.Tidy()

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -74,6 +75,9 @@ const warmPeriod = 10 * time.Second
 // keepWarm pings the machines that would take over this edge's stewards, and returns when to do so again.
 // A new leader must speak to all of its edges at once, and has no time for a handshake with each. The pings
 // also compare plans, so that an edge which is far behind gets the whole plan from a steward machine.
+//
+// They also sight two machines' stopwatches, which may run through a blackout of all the edges. One is the first
+// member of the edge's home, since that is whom a starting edge pings.
 func (n *Node) keepWarm() unit.Mono {
 	now := n.clock.Mono()
 	if now < n.warmAt {
@@ -81,8 +85,19 @@ func (n *Node) keepWarm() unit.Mono {
 	}
 	n.warmAt = unit.Never
 	if n.Plan().HasStewardMachines() {
-		for _, id := range n.edge.Standbys() {
-			n.ping(id, &wire.Ping{})
+		const sighted = 2
+		machines := n.edge.Standbys()
+		if home, has := n.Plan().Home(n.self); has && !n.Plan().Nodes[n.self].StewardMachine && n.Plan().Allows(plan.GrowthFeatures) {
+			first := n.Plan().Stewards[home].Likely()[0]
+			machines = slices.DeleteFunc(slices.Clone(machines), func(id unit.NodeID) bool { return id == first })
+			machines = slices.Insert(machines, 0, first)
+		}
+		for i, id := range machines {
+			if i < sighted {
+				n.ping(id, n.clock.Question())
+			} else {
+				n.ping(id, &wire.Ping{})
+			}
 		}
 		n.warmAt = now.Add(warmPeriod)
 	}

@@ -82,6 +82,36 @@ func TestOnePeersStopwatchMeasuresADowntime(t *testing.T) {
 	})
 }
 
+// With so many edges, few have a steward machine among their peers.
+func TestAStewardMachinesStopwatchMeasuresABlackoutOfAllTheEdges(t *testing.T) {
+	const edges = 24
+	scriptOn(t, func() *topology.Topology {
+		net := oneLinkWith(3)
+		for i := len(net.Edges); i < edges; i++ {
+			net.Edges = append(net.Edges, topology.Edge{ID: fmt.Sprint("edge-", i), Paths: net.Edges[holder].Paths})
+		}
+		return net
+	}, 2, func(s *stage) {
+		dark := slices.DeleteFunc(s.Others(), func(id unit.NodeID) bool { return s.Plan().Nodes[id].StewardMachine })
+		s.Run(25 * time.Second)
+		for _, id := range dark {
+			s.obtain(2*time.Second, "an admit", id, s.request("out", unit.Mbps, time.Minute))
+		}
+		ends := s.Time().Add(time.Minute)
+		keeping := func() int {
+			return len(slices.DeleteFunc(slices.Clone(dark), func(id unit.NodeID) bool { return s.Check.Edge(id).Live == 0 }))
+		}
+		s.cutPower(dark)
+		s.makeAllClocksFast()
+		s.Run(50 * time.Second)
+		s.bootAgain(dark...)
+		if s.Run(ends.Sub(s.Time()) - 2*time.Second); keeping() != edges {
+			s.failf(check.EndedEarly, "only %d edges keep their room", keeping())
+		}
+		s.within(3*time.Second, "every edge frees its room", func() bool { return keeping() == 0 })
+	})
+}
+
 func TestAMeasuredDowntimeCountsAlthoughEveryWallClockIsFast(t *testing.T) {
 	scriptOn(t, firstEdges(3, plan.TrustAlways), 3, func(s *stage) {
 		get := s.bookForAMinute()
