@@ -33,7 +33,7 @@ Two stewards' ledgers are not needed in `alone.pml`. Whether one link is overboo
 | `short`, with a new limit, a break, a refounding and a lowered `short_ttl` | 4.9 million |
 | `short`, with two stewards and the same three faults | 21.9 million |
 
-None overbooks, and each of 42 removed rules breaks an assertion.
+None overbooks, and each of 44 removed rules breaks an assertion.
 
 ## The second reader's seven
 
@@ -62,13 +62,31 @@ None overbooks, and each of 42 removed rules breaks an assertion.
 ## What the proposal did not need
 
 **`refound` need not wait for the lease.** Rule 7 would have it refused, which adds up to ten minutes with no grants to the loss of a steward. But a machine that has rebooted cannot check in without a verdict, and a refounded home speaks against every start. So it can lift no fence. It is enough that the refounding's fence has a whole lease, for which only `fence end` waits.
+The ledger that recorded the given leases is lost by then. So that must be the longest lease of any plan that an edge may still go by, even if `trust_disk` has been withdrawn since.
 
-**Raising an allowance needs no room in the pool.** It changes only what the steward may free later, so it can always be granted, in one round trip.
+**Raising an allowance needs no room in the pool.** It changes only what the steward may free later, so it can be granted in one round trip.
+The exception is an edge whose plan lacks one of the link's class limits. It gains no allowance, just as it gains no quota.
 
 ## Wrong guesses
 
 - The first search with two stewards overbooked. The fault was the model's: its "unknown" amount was the largest grant, and a lost admit beside a new one is more than that.
 - `NO_REFUSAL` passed for the wrong reason at first. It also removed the wait from `fence end` of a dead edge, and the search found that shorter path. Reading the counter-example showed it, and each command now has its own switch.
+
+## A second reading of the models
+
+A model tester read the shortest counter-example of each of the 42 switches, and compared the guards with the manual and the code.
+
+**Both models let a refounding revive freed quota.** They watch one edge, and a refounded ledger took whatever that edge declared. But the lost steward may have freed that quota and given it to others, who declare it too.
+Today a steward frees quota only after its horizon, or once the machine is off and so has forgotten it. Rules 10 and 4 change that. The new assertion `revived` compares a declaration with what the lost ledger held. The rules as proposed broke it in two ways, so two more must be built.
+
+- **Past its short horizon, an edge declares no more than its allowance.** An edge is cut off, the steward frees its slack at the short deadline, and is then lost. The edge's long horizon still stands, so it declared its whole quota, and the link was dealt twice. No operator has to err for this (`NO_SHRUNK_DECLARATION`).
+- **To declare is to spend, so rule 6 limits it too.** An operator frees a dead edge's quota, the cluster fails to record that, and the steward is refounded before the command is run again. The edge boots and declares the quota in its log. The model had kept the order through every refounding (`NO_LIMIT_ON_DECLARATION`). By argument, the same goes for a log whose gap is unmeasured, since its horizons may have passed. Such an edge still declares its live reservations, as today.
+
+Two switches broke for another reason than their rows gave. `NO_KEPT_USE` let the edge return quota that was in use, and `NO_OLD_PLAN` let it gain quota. Today's rules forbid both, so neither showed that its new rule was needed. Each now touches only the allowance, and still overbooks.
+The second of those showed that "an allowance can always be granted" was wrong. The shortest path of `NO_VOID_AT_CLOSE` is not the story above, but the same rule: a dead edge's quota is freed, and a new disk then goes on from the backup's close.
+
+The claim that `refound` need not wait stood. The code does break every start at a refounded home (`homeForgot`), and a logged order to end fences names its steward's generation, so it ends no later refounding's fence.
+The model had allowed only one refounding, although the runbook refounds several stewards in turn. With two, of either steward or of both, it holds in 4.0 million states, and with `trust_disk` withdrawn in 5.9 million. `ranks.pml` needed no change.
 
 ## Still only argued
 

@@ -10,6 +10,9 @@
 #ifndef STARTS
 #define STARTS 2 /* so many run numbers are taken */
 #endif
+#ifndef REFOUNDINGS
+#define REFOUNDINGS 1 /* with REFOUND */
+#endif
 #define TTL 2
 #define LEASE 1
 #define HORIZON (TTL + LEASE)
@@ -62,10 +65,12 @@ bool homeBlank;
 Charge account, fences[NAMES];
 byte holder = FIRST, holderNumber = FIRST;
 byte ordered; /* the fences that an operator has named */
-bool blank, forfeited, refounded;
+bool blank, forfeited;
+byte refoundings;
+byte charged; /* While the ledger is blank, this is what the lost one held for the edge. All the rest may be other edges'. */
 bool trusted = true; /* The present plan says so. */
 
-bool overbooked;
+bool overbooked, revived;
 mtype = { ADMITS, RENEWS, AFTER_CRASH, FENCE_ENDS, WAIVED, INHERITED, ATTESTED, DECLARED }; /* to be reached */
 
 byte m, n; /* These hold nothing between steps. */
@@ -226,6 +231,12 @@ inline reportHome() {
 #endif
 }
 
+#ifdef NO_LIMIT_ON_DECLARATION
+#define declared disk.account.quota
+#else
+#define declared (withinLimit -> disk.account.quota : 0)
+#endif
+
 inline checkIn() {
 	if
 	:: forfeited -> disk.book = 0; void(disk.account)
@@ -233,8 +244,10 @@ inline checkIn() {
 	fi;
 	if
 	:: blank ->
-		reach(DECLARED, machine.limited && disk.settled && disk.account.quota > 0);
-		account.quota = max(disk.account.quota, count(disk.book)); account.lease = disk.account.lease;
+		reach(DECLARED, machine.limited && disk.settled && declared > 0);
+		revived = declared > charged;
+		assert(!revived);
+		account.quota = max(declared, count(disk.book)); account.lease = disk.account.lease; charged = 0;
 		if
 		:: disk.settled -> void(fences[REFOUNDING])
 		:: else
@@ -332,7 +345,8 @@ inline endFence() {
 #ifdef NO_FORFEIT_WAIT
 #define mayForfeit true
 #else
-#define mayForfeit (leaseOver(account) && leaseOver(fences[0]) && leaseOver(fences[1]) && leaseOver(fences[2]) && leaseOver(fences[NAMES - 1]))
+#define mayForfeit (leaseOver(account) && leaseOver(fences[0]) && leaseOver(fences[1]) && leaseOver(fences[2]) && \
+	leaseOver(fences[NAMES - 2]) && leaseOver(fences[NAMES - 1]))
 #endif
 
 inline forfeit(neverAgain) {
@@ -366,7 +380,7 @@ inline attest(neverAgain) {
 
 /* A refounding waits for no lease. Its fence has a whole one, since any may have been given just before. */
 inline refound(isHome, isWatched) {
-	refounded = true;
+	refoundings++;
 	eachMachine {
 		if
 		:: logs[i].number != newest && (machines[i].phase != ALONE) -> powerOff(i)
@@ -379,7 +393,9 @@ inline refound(isHome, isWatched) {
 	fi;
 	if
 	:: isWatched ->
-		eachName { void(fences[i]) }
+		charged = (blank -> charged : account.quota);
+		eachName { charged = charged + !blank * fences[i].quota; void(fences[i]) }
+		forfeited = forfeited && n == 0; /* The cluster may have failed to record that order. */
 		void(account); ordered = 0; blank = true; holder = 0; holderNumber = 0;
 #ifdef NO_LEASE_AFTER_REFOUNDING
 		setCharge(fences[REFOUNDING], UNKNOWN, HORIZON, 0)
@@ -400,7 +416,7 @@ inline check() {
 }
 
 #ifdef REFOUND
-#define mayRefound !refounded
+#define mayRefound (refoundings < REFOUNDINGS)
 #else
 #define mayRefound false
 #endif
@@ -478,7 +494,7 @@ end:
 		STEP(n == 0 && movedHere, attest(true))
 		STEP(once && mayForfeit, forfeit(false))
 		STEP(once, forfeit(true))
-		STEP(once && mayRefound, refound(!twoStewards, true))
+		STEP(m == 0 && n <= forfeited && mayRefound, refound(!twoStewards, true))
 		STEP(once && mayRefound && twoStewards, refound(true, false))
 		STEP(once && mayDistrust, trusted = false)
 		:: else -> m = 0; n = 0

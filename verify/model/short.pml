@@ -34,6 +34,7 @@ typedef Line {
 	bool lapsed; /* The short deadline has ended the epoch. The account is now a fence, which its own incarnation may get back. */
 	bool foreign; /* The account is an earlier incarnation's. */
 	bool blank; /* The steward has been refounded, and has no declaration yet. */
+	byte charged; /* Meanwhile this is what the lost ledger held for the edge. All the rest may be other edges'. */
 	bool ordered;
 
 	Charge believed; /* by the edge */
@@ -45,7 +46,8 @@ typedef Reservation {
 	byte left;
 	bool grouped;
 	bool listed; /* The present incarnation has it. */
-	bool counted /* That incarnation has confirmed it, or has been told to keep it. */
+	bool counted; /* That incarnation has confirmed it, or has been told to keep it. */
+	bool overlooked /* With NO_KEPT_USE, it was kept, and counts as use but not as long use. */
 }
 
 Line lines[LINES];
@@ -53,7 +55,7 @@ Reservation reservations[IDS];
 byte term = SHORT;
 bool broke, refounded;
 
-bool overbooked;
+bool overbooked, revived;
 mtype = { FREED_EARLY, FENCE_SHRINKS, TAKEN_BACK, KEPT, CUT_OFF_LONG }; /* to be reached */
 
 byte s, n, ttl; /* These hold nothing between steps. */
@@ -76,11 +78,13 @@ hidden byte l, i, amount, fitting, wasLeft, wasCounted;
 #define useAfter(time) streams(outlasts(0, time), outlasts(1, time))
 #define traffic streams(reservations[0].left > 0, reservations[1].left > 0)
 
+#define isOverlooked(k) (reservations[k].overlooked && outlasts(k, line.believed.soon))
+
 #ifdef NO_EACH_HORIZON
 #define longUse useAfter(lines[0].believed.soon)
 #define isLong (it.left > lines[0].believed.soon)
 #else
-#define longUse useAfter(line.believed.soon)
+#define longUse (useAfter(line.believed.soon) - isOverlooked(0) - isOverlooked(1))
 #define isLong (it.left > line.believed.soon)
 #endif
 
@@ -93,7 +97,8 @@ inline void(c) {
 }
 
 inline forget(k) {
-	reservations[k].left = 0; reservations[k].grouped = false; reservations[k].listed = false; reservations[k].counted = false
+	reservations[k].left = 0; reservations[k].grouped = false; reservations[k].listed = false;
+	reservations[k].counted = false; reservations[k].overlooked = false
 }
 
 /* Time. A fence shrinks as soon as it may, which is the worst case. */
@@ -176,10 +181,19 @@ inline grant(inGroup) {
 
 /* A steward. Quota and allowances travel as running totals, whose messages escrow.pml has, so each change is one step here. */
 
+#ifdef NO_SHRUNK_DECLARATION
+#define declared line.believed.quota
+#else /* Past the short horizon, the lost steward may have freed all but the allowance. */
+#define declared (line.believed.soon == 0 -> min(line.believed.quota, line.believed.allowance) : line.believed.quota)
+#endif
+
 inline checkIn() {
 	if
 	:: line.blank ->
-		line.account.quota = max(line.believed.quota, useAfter(0));
+		line.account.quota = max(declared, useAfter(0));
+		revived = line.account.quota > line.charged;
+		assert(!revived);
+		line.charged = 0;
 #ifdef NO_WHOLE_AT_FIRST
 		line.account.allowance = 0;
 #else
@@ -229,10 +243,15 @@ inline renew(isHeard) {
 }
 
 #define open(k) (lines[k].exists && lines[k].known && lines[k].inEpoch && lines[k].account.last > 0)
-#if defined(LIMIT) && !defined(NO_OLD_PLAN)
+#ifdef LIMIT
 #define mayGain(k) (open(k) && lines[1].known == lines[1].exists)
 #else
 #define mayGain(k) open(k)
+#endif
+#ifdef NO_OLD_PLAN
+#define mayGainAllowance(k) open(k)
+#else
+#define mayGainAllowance(k) mayGain(k)
 #endif
 
 inline giveBack() {
@@ -267,10 +286,11 @@ inline order() {
 	eachID {
 		if
 		:: !reservations[i].listed -> forget(i)
-#ifndef NO_KEPT_USE
-		:: reservations[i].listed -> reservations[i].counted = true
+		:: else ->
+#ifdef NO_KEPT_USE
+			reservations[i].overlooked = !reservations[i].counted;
 #endif
-		:: else
+			reservations[i].counted = true
 		fi
 	}
 	eachLine { line.ordered = line.fence.quota > 0 }
@@ -300,6 +320,7 @@ inline refound() {
 	eachLine {
 		if
 		:: stewards ->
+			line.charged = line.account.quota + line.fence.quota;
 			void(line.account); line.blank = true; line.lapsed = false; line.inEpoch = false; line.ordered = false;
 			line.fence.quota = WHOLE; line.fence.soon = SHORT; line.fence.last = LONG;
 #ifdef NO_WHOLE_UNKNOWN
@@ -317,7 +338,7 @@ inline addLimit() {
 	l = LINES - 1;
 	line.exists = true; copy(line.account, lines[0].account); copy(line.fence, lines[0].fence);
 	line.lapsed = lines[0].lapsed; line.foreign = lines[0].foreign; line.blank = lines[0].blank; line.ordered = lines[0].ordered;
-	copy(line.believed, lines[0].believed);
+	line.charged = lines[0].charged; copy(line.believed, lines[0].believed);
 #ifdef NO_SEEDED_ALLOWANCE
 	line.account.allowance = 0
 #endif
@@ -383,7 +404,7 @@ end:
 		STEP(bySteward, renew(false))
 		STEP(bySteward, renew(true))
 		STEP(byLine && mayGain(n) && lines[n].account.quota < MOST, lines[n].account.quota++; hearGain())
-		STEP(byLine && mayGain(n) && lines[n].account.allowance < WHOLE, lines[n].account.allowance++; hearGain())
+		STEP(byLine && mayGainAllowance(n) && lines[n].account.allowance < WHOLE, lines[n].account.allowance++; hearGain())
 		STEP(byLine && open(n) && lines[n].believed.quota > useAfter(0), giveBack())
 		STEP(byLine && open(n) && lines[n].believed.allowance > 0, lowerAllowance())
 
