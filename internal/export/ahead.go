@@ -19,6 +19,8 @@ const (
 	fewEvents, leisure = 200, 100 * time.Millisecond
 	// flightSpan is how long all that is on its way may take at the line's last pace, so that a thin link is not taken for a dead one.
 	flightSpan = targetTimeout / 5
+	// A line may have growth times as many events on their way as it has ever carried. A shaped link lets a short burst through at any pace.
+	growth = 4
 	// fullMemory is how long the size at which a server or an account was full counts as the stream's limit.
 	fullMemory = 5 * time.Minute
 	// largestMessage is more than any event takes up in a stream.
@@ -35,6 +37,7 @@ func mayHurry(events int, lasted time.Duration) bool { return events > fewEvents
 type pace struct {
 	mu        sync.Mutex
 	most      int    // So many fit into flightSpan.
+	carried   uint64 // No flight has seen more answers than these.
 	roomUntil uint64 // The stream has room for the events up to this serial number.
 
 	fullAt    time.Time // The account or the server was last found full then,
@@ -52,7 +55,8 @@ func (p *pace) allows(sent, landed uint64) int {
 func (p *pace) noteFlight(answers []answer, heard uint64, took time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.most = int(time.Duration(heard) * flightSpan / max(took, time.Microsecond))
+	p.carried = max(p.carried, heard)
+	p.most = min(int(time.Duration(heard)*flightSpan/max(took, time.Microsecond)), growth*int(p.carried))
 	for _, a := range answers {
 		if !a.stored() {
 			p.most = 1

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
+	"net"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 )
 
@@ -136,5 +139,50 @@ func TestAStreamsOwnAnswerOutweighsARefusalThatCameFirst(t *testing.T) {
 	}
 	if f.answers[0].Sequence != 8 || f.open != 1 {
 		t.Errorf("the flight is %+v", f)
+	}
+}
+
+func TestOneQuickAnswerDoesNotMakeAShapedLinkCountAsFast(t *testing.T) {
+	p := pace{roomUntil: math.MaxInt32}
+	var got []int
+	for _, heard := range []uint64{1, 4, 16, 1} {
+		p.noteFlight(nil, heard, time.Millisecond)
+		got = append(got, p.allows(0, 0))
+	}
+	if !slices.Equal(got, []int{4, 16, 64, 64}) {
+		t.Errorf("it allows flights of %v", got)
+	}
+}
+
+func TestALineThatEndsClosesAtOnce(t *testing.T) {
+	l, _ := scriptedLine(newTrial(t), "")
+	closed := l.StatusChanged(nats.CLOSED)
+	l.end(jetstream.ErrNoStreamResponse)
+	select {
+	case <-closed:
+	case <-time.After(targetTimeout):
+		t.Error("the connection stays open until the next attempt")
+	}
+}
+
+func TestALineThatEndsDropsWhatTheKernelHasYetToSend(t *testing.T) {
+	r := newTrial(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	r.check(err)
+	defer listener.Close()
+	var l natsLine
+	l.usable, l.end = context.WithCancelCause(t.Context())
+	conn, err := l.Dial("tcp", listener.Addr().String())
+	r.check(err)
+	server, err := listener.Accept()
+	r.check(err)
+	defer server.Close()
+	r.check(conn.SetWriteDeadline(time.Now().Add(time.Second)))
+	written, _ := conn.Write(make([]byte, 64<<20))
+	l.end(jetstream.ErrNoStreamResponse)
+	_, _ = conn.Read(make([]byte, 1)) // This returns once the socket is closed.
+	_ = conn.Close()
+	if read, err := io.Copy(io.Discard, server); err == nil || read >= int64(written) {
+		t.Errorf("the server has got %d of %d bytes, and then %v", read, written, err)
 	}
 }

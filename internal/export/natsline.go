@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"strconv"
 	"strings"
 	"sync"
@@ -82,7 +83,7 @@ func dialNATS(url string, options []nats.Option) (_ *natsLine, err error) {
 	l.usable, l.end = context.WithCancelCause(context.Background())
 	l.Conn, err = nats.Connect(url, append([]nats.Option{
 		nats.Name("headroom export"), nats.NoReconnect(), nats.FlusherTimeout(targetTimeout),
-		nats.SkipHostLookup(), nats.SetCustomDialer(names.Dialer(targetTimeout)),
+		nats.SkipHostLookup(), nats.SetCustomDialer(l),
 		nats.ClosedHandler(func(c *nats.Conn) { l.end(cmp.Or(c.LastError(), nats.ErrConnectionClosed)) }),
 		nats.ErrorHandler(func(_ *nats.Conn, _ *nats.Subscription, err error) { l.end(err) }),
 	}, options...)...)
@@ -100,13 +101,24 @@ func dialNATS(url string, options []nats.Option) (_ *natsLine, err error) {
 	return l, nil
 }
 
+// Dial makes the line's socket, which drops whatever it has yet to send as soon as the line ends.
+// The stream may just have missed an event, and a new leader would store the rest of the flight ahead of that.
+func (l *natsLine) Dial(network, address string) (net.Conn, error) {
+	conn, err := names.Dialer(targetTimeout).Dial(network, address)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(l.usable, func() { _ = conn.Close() })
+	return conn, conn.(*net.TCPConn).SetLinger(0)
+}
+
 // within gives some calls of the server's API their time, and ends them with the line, since a server answers no call that it denies.
 func (l *natsLine) within(ctx context.Context, calls func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, targetTimeout)
 	defer cancel()
 	defer context.AfterFunc(l.usable, cancel)()
 	err := calls(ctx)
-	if errors.Is(err, context.Canceled) {
+	if errors.Is(err, context.Canceled) || errors.Is(err, nats.ErrConnectionClosed) || errors.Is(err, net.ErrClosed) {
 		return cmp.Or(context.Cause(l.usable), err)
 	}
 	return err
