@@ -72,4 +72,6 @@ It now marks those records too, until their own incarnation confirms them again.
 
 A second model found a fourth wrong history, which the old checker failed and this one passed. A record that its incarnation confirmed *between* the refounding and the order was marked too, although that fence no longer covers it.
 Now only a record that was last confirmed before the refounding is marked, and seed 111031613 still passes.
+A third model found two more. The checker kept one time for the refoundings of all stewards, so it marked a record none of whose links had a refounded steward. It also marked one when the order named only the present incarnation. Both now fail, as they did before the correction.
+One difference is left. A marked record stays marked after the order has been carried out, so a later break's fence need not cover it once the next incarnation has confirmed it. It is then counted once, as what an operator has kept always was.
 The check of a reused id catches events that a break has lost. It does not catch a successor whose very first sequence is wrong, which the old check failed only because it failed every successor.

@@ -51,22 +51,21 @@ type Checker struct {
 	// FewEvents says that the edges keep so few events that a reader may fall behind them.
 	FewEvents bool
 
-	world             *world.World
-	violation         *Violation
-	plan              *plan.Plan // the newest that any node has adopted
-	ops               []*op      // by ticket; nil once answered or abandoned
-	edges             []*edge
-	links             []*link
-	linkIDs           map[string]unit.LinkID // by every name that a link has had
-	stewards          []*steward
-	committed         map[unit.LinkID]bool // the limits that a committed ledger has had
-	proposed          []*plan.Plan
-	refoundedAt       unit.Time   // a refounded steward last committed its first entry then
-	takenAtRefounding call.Ticket // and the edges had taken so many requests
-	dormant           map[*world.Machine]*process
-	excuses           map[*world.Machine]*excuse
-	unclear           []*reservation // those whose claims have several routes
-	trial             bool           // this is a copy that tries one of them, and halts nothing
+	world       *world.World
+	violation   *Violation
+	plan        *plan.Plan // the newest that any node has adopted
+	ops         []*op      // by ticket; nil once answered or abandoned
+	edges       []*edge
+	links       []*link
+	linkIDs     map[string]unit.LinkID // by every name that a link has had
+	stewards    []*steward
+	committed   map[unit.LinkID]bool // the limits that a committed ledger has had
+	proposed    []*plan.Plan
+	refoundedAt unit.Time // a refounded steward last committed its first entry then
+	dormant     map[*world.Machine]*process
+	excuses     map[*world.Machine]*excuse
+	unclear     []*reservation // those whose claims have several routes
+	trial       bool           // this is a copy that tries one of them, and halts nothing
 }
 
 // edge is what the checker knows of one node.

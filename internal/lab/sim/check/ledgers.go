@@ -29,6 +29,8 @@ type steward struct {
 	branches map[*world.Machine]*branch
 	digests  map[position]uint64
 	opened   map[unit.NodeID]unit.Time // when this generation first checked each edge in
+
+	foundedAfter call.Ticket // The edges had taken so many requests when it was last refounded.
 }
 
 // readLedger compares a replica's ledger with the others', if it has moved.
@@ -54,7 +56,7 @@ func (c *Checker) readLedger(p *process, n Node, id unit.StewardID) {
 			c.compare(&s.view, &v)
 		} else {
 			clear(s.opened)
-			s.lone, c.refoundedAt, c.takenAtRefounding = nil, c.world.Time(), call.Ticket(len(c.ops))
+			s.lone, s.foundedAfter, c.refoundedAt = nil, call.Ticket(len(c.ops)), c.world.Time()
 		}
 		for _, e := range v.Edges {
 			if _, known := s.opened[e.Node]; !known && e.Heard != (unit.Mark{}) {

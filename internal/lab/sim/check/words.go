@@ -25,12 +25,19 @@ func (c *Checker) Attested(m *world.Machine, fences []unit.IncarnationID) {
 			switch {
 			case in != present && (ended(in) || ended(old.keptFrom)):
 				c.handOver(old, present)
-			case ended(in) && old.claim != nil && old.claim.confirmedBy < c.takenAtRefounding:
+			case in == present && slices.Contains(fences, wire.BeforeRefounding) && c.refoundedSince(old.claim):
 				// A refounding's fence also covers what the present incarnation had before it, and has not confirmed since.
 				old.ordered = true
 			}
 		}
 	}
+}
+
+// refoundedSince reports whether the steward of one of a claim's links has been refounded since the claim was last confirmed.
+func (c *Checker) refoundedSince(k *claim) bool {
+	return k != nil && slices.ContainsFunc(k.route, func(l unit.LinkID) bool {
+		return k.confirmedBy < c.stewards[c.plan.Links[l].Steward].foundedAfter
+	})
 }
 
 // keptTwins lists the records in which other incarnations count a reservation only because an operator kept it.

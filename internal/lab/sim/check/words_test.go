@@ -4,11 +4,32 @@ import (
 	"testing"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/world"
 )
+
+// otherSteward is a node that hosts a second steward, which has no links.
+type otherSteward struct {
+	*history
+	generation unit.Generation
+}
+
+func (o otherSteward) Plan() *plan.Plan {
+	p := *o.plan
+	p.Version, p.Stewards = p.Version+1, make([]plan.Steward, 2)
+	return &p
+}
+
+func (otherSteward) Edge() view.Edge                                    { return view.Edge{} }
+func (otherSteward) Hosted() []unit.StewardID                           { return []unit.StewardID{1} }
+func (o otherSteward) Applied(unit.StewardID) (unit.Generation, uint64) { return o.generation, 1 }
+func (otherSteward) Steward(unit.StewardID, bool) (view.Steward, bool) {
+	return view.Steward{Steward: 1, Applied: 1, Plan: 1}, true
+}
 
 func TestAnOrderThatOutlastsABreakLeavesAReservationCountedOnce(t *testing.T) {
 	confirm := func(h *history) {
@@ -38,6 +59,18 @@ func TestAnOrderThatOutlastsABreakLeavesAReservationCountedOnce(t *testing.T) {
 			refound(h)
 			confirm(h)
 			order(h)
+			goOn(h, 60)
+		}},
+		{"the refounded steward has none of its links", check.UnbackedQuota, func(h *history) {
+			confirm(h)
+			h.checker.Stepped(h.Machines[1], otherSteward{h, 0})
+			h.checker.Stepped(h.Machines[1], otherSteward{h, 1})
+			order(h)
+			goOn(h, 60)
+		}},
+		{"the order names another fence", check.UnbackedQuota, func(h *history) {
+			refound(h)
+			h.checker.Attested(h.Machines[0], []unit.IncarnationID{h.edge.Written.Incarnation})
 			goOn(h, 60)
 		}},
 		{"it was confirmed after the order, so the break's own fence must cover it", check.UnbackedQuota, func(h *history) {
