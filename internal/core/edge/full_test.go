@@ -62,11 +62,16 @@ func TestACallerThatObeysAFullLinkAsksSeldomCountsOnceAndGetsTheRoomThatComes(t 
 	}
 }
 
-func TestRefusedDemandCountsEachTenantsIDAndEachGroupOnce(t *testing.T) {
-	c := letting{}.start(t)
+// cutSpare declares the link spare down, and follows the refusals once edge 0 has heard of that.
+func (c *cluster) cutSpare() (refused *unit.Kbps) {
 	c.setDown(spare, true)
 	c.within(time.Second, "the edge hears", func() bool { return c.share(0, spare).Down })
-	refused := c.refusedOnSpare()
+	return c.refusedOnSpare()
+}
+
+func TestRefusedDemandCountsEachTenantsIDAndEachGroupOnce(t *testing.T) {
+	c := letting{}.start(t)
+	refused := c.cutSpare()
 	for range 3 {
 		for _, tenant := range everyTenant {
 			rejected(t, c.ask(0, c.reserve("alt", mbps, ofTenant(tenant), withID("same"))), call.LinkDown, "spare", "")
@@ -84,9 +89,7 @@ func TestRefusedDemandCountsAGroupOnceHoweverItsMembersNameIt(t *testing.T) {
 	for range 3 {
 		members = append(members, c.must(0, c.reserve("tv", mbps, inGroup("news"))).ID)
 	}
-	c.setDown(spare, true)
-	c.within(time.Second, "the edge hears", func() bool { return c.share(0, spare).Down })
-	refused := c.refusedOnSpare()
+	refused := c.cutSpare()
 	for _, id := range members {
 		joins := c.reserve("alt", 8*mbps)
 		joins.Options = []call.Option{{Group: "sport"}}
@@ -100,9 +103,7 @@ func TestRefusedDemandCountsAGroupOnceHoweverItsMembersNameIt(t *testing.T) {
 
 func TestRefusedDemandCountsAnIDOnceThatAsksForOneGroupAfterAnother(t *testing.T) {
 	c := letting{}.start(t)
-	c.setDown(spare, true)
-	c.within(time.Second, "the edge hears", func() bool { return c.share(0, spare).Down })
-	refused := c.refusedOnSpare()
+	refused := c.cutSpare()
 	rejected(t, c.ask(0, c.reserve("alt", 8*mbps, inGroup("news"))), call.LinkDown, "spare", "")
 	for _, channel := range []string{"films", "news", "music", "sport"} {
 		rejected(t, c.ask(0, c.reserve("alt", 8*mbps, inGroup(channel), withID("box"))), call.LinkDown, "spare", "")

@@ -70,6 +70,8 @@ func (s *site) touch(change func()) {
 
 func (s *site) chmod() { s.touch(func() { check(os.Chmod(s.path(anchorFile), private)) }) }
 
+func (s *site) changeMachine() { s.machine = machine{"other", "other", "other", []string{"c"}} }
+
 func TestCopiesOfTheFilesAreNoticed(t *testing.T) {
 	s, snapshot := crashedSite(t), t.TempDir()
 	s.copy(s.path(""), snapshot)
@@ -100,7 +102,7 @@ func TestADeclarationIsNamedAgainOnlyIfNothingHasHappenedSince(t *testing.T) {
 	}
 	for name, since := range map[string]func(*site){
 		"another declaration": declare,
-		"another machine":     func(s *site) { s.machine = machine{"other", "other", "other", []string{"c"}} },
+		"another machine":     (*site).changeMachine,
 		"a touched anchor":    (*site).chmod,
 		"an earlier log":      func(s *site) { s.run = 1 },
 		"lost data":           func(s *site) { check(os.RemoveAll(s.path(""))) },
@@ -145,13 +147,9 @@ func TestAFindingIsNamedAgainOnlyIfNothingNewIsFound(t *testing.T) {
 		return d.Binding.Finding
 	}
 	for name, harm := range map[string]func(*site){
-		"another move":    move,
-		"another machine": func(s *site) { s.machine = machine{"other", "other", "other", []string{"c"}} },
-		"a touched anchor": func(s *site) {
-			for was := must(identify(s.path(anchorFile))); must(identify(s.path(anchorFile))) == was; {
-				check(os.Chmod(s.path(anchorFile), private))
-			}
-		},
+		"another move":     move,
+		"another machine":  (*site).changeMachine,
+		"a touched anchor": (*site).chmod,
 		"a new folder's stamp": func(s *site) {
 			fresh := must(os.ReadFile(newSite(t).path(stampFile)))
 			var stamp map[string]any

@@ -45,18 +45,25 @@ func TestEachReleaseSpeaksItsOwnVersionAndTheOneBefore(t *testing.T) {
 	}
 }
 
-func TestAReleaseBelowThePlansFeatureVersionIsShutOut(t *testing.T) {
-	c := newCluster(t, 0)
+// twoReleases starts node 0 on this release and node 1 on an older one, under a plan of the given feature version.
+func twoReleases(t *testing.T, features, olderSupports plan.Features) (c *testCluster, newer *testNode, older *Transport) {
+	t.Helper()
+	c = newCluster(t, 0)
 	listeners := []net.Listener{listen(), listen()}
 	for _, l := range listeners {
 		c.plan.Nodes = append(c.plan.Nodes, plan.Node{PeerAddr: l.Addr().String()})
 	}
-	c.plan.Features = plan.SupportedFeatures - 1
-	newer := c.start(0, c.plan, listeners[0])
-	older := must(New(Config{Identity: c.identity(1), Plan: c.plan, Log: slog.New(slog.DiscardHandler)}))
-	older.supported = c.plan.Features
+	c.plan.Features = features
+	newer = c.start(0, c.plan, listeners[0])
+	older = must(New(Config{Identity: c.identity(1), Plan: c.plan, Log: slog.New(slog.DiscardHandler)}))
+	older.supported = olderSupports
 	older.Start(listeners[1], &testNode{hangUps: make(chan unit.NodeID, 16)})
 	t.Cleanup(older.Close)
+	return c, newer, older
+}
+
+func TestAReleaseBelowThePlansFeatureVersionIsShutOut(t *testing.T) {
+	c, newer, older := twoReleases(t, plan.SupportedFeatures-1, plan.SupportedFeatures-1)
 	if err := newer.Greet(t.Context(), 1); err != nil {
 		t.Fatal(err)
 	}
@@ -74,17 +81,7 @@ func TestAReleaseBelowThePlansFeatureVersionIsShutOut(t *testing.T) {
 }
 
 func TestAConvertedClusterShutsOutTheReleaseBefore(t *testing.T) {
-	c := newCluster(t, 0)
-	listeners := []net.Listener{listen(), listen()}
-	for _, l := range listeners {
-		c.plan.Nodes = append(c.plan.Nodes, plan.Node{PeerAddr: l.Addr().String()})
-	}
-	c.plan.Features = plan.BaseFeatures - 1
-	newer := c.start(0, c.plan, listeners[0])
-	older := must(New(Config{Identity: c.identity(1), Plan: c.plan, Log: slog.New(slog.DiscardHandler)}))
-	older.supported = plan.BaseFeatures
-	older.Start(listeners[1], &testNode{hangUps: make(chan unit.NodeID, 16)})
-	t.Cleanup(older.Close)
+	_, newer, _ := twoReleases(t, plan.BaseFeatures-1, plan.BaseFeatures)
 	if err := newer.Greet(t.Context(), 1); !errors.Is(err, ErrOtherRelease) || !strings.Contains(err.Error(), "cert issue") {
 		t.Errorf("calling it gives %v", err)
 	}
