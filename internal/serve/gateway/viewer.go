@@ -87,8 +87,9 @@ func (v *viewer) nthID(n int) string {
 // keep returns nil if the viewer has a live reservation with its terms.
 func (v *viewer) keep(ctx context.Context) error {
 	const (
-		mostRaces = 3
-		pause     = 20 * time.Millisecond
+		mostRaces    = 3
+		pause        = 20 * time.Millisecond
+		reroutePause = 350 * time.Millisecond
 	)
 	v.waitsUntil = time.Now().Add(quotaWait)
 	for races, waited := 0, false; ; {
@@ -97,6 +98,8 @@ func (v *viewer) keep(ctx context.Context) error {
 		switch {
 		case rejected.GetReason() == v1.Reason_REASON_QUOTA_ON_ITS_WAY && time.Until(v.waitsUntil) > pause:
 			time.Sleep(pause) // Another request for the id has ended this one's wait.
+		case rejected.GetReason() == v1.Reason_REASON_LINK_DOWN && time.Until(v.waitsUntil) > 0:
+			time.Sleep(min(reroutePause, time.Until(v.waitsUntil))) // A cluster with an inventory is about to route around the link.
 		case v.returning && !waited && slices.Contains(noRoom, rejected.GetReason()):
 			waited = true
 			time.Sleep(freedWithin) // Its own last reservation may be in the way.
