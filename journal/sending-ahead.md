@@ -72,4 +72,41 @@ Streams with three replicas had their leader changed 8 or 16 times a run, by ste
 
 The first version looked only at a flight's own answers. It logged four errors where events had been stored without an answer, and none for the 1,708, whose connection it had ended first. Reading the repeats' answers logged an error in each of the six later runs.
 
-So on 2.12.4 this is **not rare**: about one change of leader in eight did it. I did not find out why 0.8.0 does it less often. The chained header would close it, and is the next thing to try once mirrors older than 2.12 need not be served.
+So on 2.12.4 this is **not rare**: about one change of leader in eight did it. I did not find out why 0.8.0 did it less often, which the next section looks into. The chained header would close it, and is the next thing to try once mirrors older than 2.12 need not be served.
+
+## Why a change of leader reorders
+
+A second model tester drove the target directly with an endless backlog, through a proxy that added 10 ms and recorded every answer. Most runs had the target's timeout cut to 1.5 s. The machine's load was 60 to 80.
+
+Each reordering that was traced on 2.12.4 looked the same: `no responders` for the first 600 or so events of a flight, and acknowledgements for the rest. For some milliseconds nobody takes the subject, and that gap ends while the server is still reading the flight.
+The export hears of it a round trip later, when the whole flight has left. So the chance is about the share of time for which the server is reading flights, and **0.8.0 has it too**. No sender can close it without the server's help, except by sending one at a time.
+
+One thing was worse than in 0.8.0. A line that had ended stayed open until the next attempt, and went on sending what it had. That shows when the gap is longer than a round trip and several edges' flights wait behind one another.
+A line now closes its socket as it ends, with a linger of zero, so that the kernel too drops what is unsent. The table counts reordered flights. The last two rows have a lone 2.9.10, and the proxy made the gaps.
+
+| Server and edges | Changes or gaps | 0.8.0 | Before | Now |
+| --- | --- | --- | --- | --- |
+| 2.12.4 with three replicas, one edge | 200 | 14 in 656,000 events | 7 in 463,000 | 1 in 453,000 |
+| The same, three edges | 150 | 18 in 896,000 | 19 in 564,000 | 17 in 486,000 |
+| Gaps of 3 ms, one edge | 400 | 137 | 105 | Not run |
+| Gaps of 30 ms, three edges | 300 | 71 | 96 | 53 |
+
+Two more runs of the last row gave 37 and 21 of 200 for 0.8.0, and 76 and 59 before the change. With the change, one gave 35; its proxy had a large buffer, which a reset does not empty.
+On 2.12.4 itself I could **not reproduce** that 0.8.0 does better for each change of leader, and 7 of 7 against 4 of 8 arises by chance once in twenty. The release moved more events between changes, so with three edges it reorders less for each event.
+Every run that ended had each event exactly once, also one on 2.12.4 with kills of the leader. The export logged an error for each reordered flight, and in one run two more.
+
+## A shaped link
+
+A token bucket lets the first event through at once, so rule 5 took a link of 250 kbit/s for a fast one. The next flight timed out, and the next connection did the same. With a burst of half a second, the export got **4 events** further in 45 s, and 0.8.0 none.
+A line may now have only four times as many events on their way as it has ever carried. The stream then got 1,970 events in those 45 s, with no timeout.
+That costs a new connection a few round trips. Its first five seconds carried 65,000 events in place of 68,000 at 10 ms, and 9,000 in place of 10,000 at 50 ms.
+
+## A stall on nats-server 2.9
+
+With three replicas on 2.9.10, a link of 20 Mbit/s and a change of leader each second, the stream fell silent after some 20 to 30 changes. It answered no event, and logged `high message lag`.
+By its source, a server that leads again keeps its old count of proposals, unless the stream's sequence has passed that count. Repeats count as proposals, so after many of them it has not. The replicas then skip one message for each that was proposed under the leaders in between. 2.12.4 clears the count, and never stalled.
+
+0.8.0 sent whole pages at each attempt, and so got through that in a few attempts. It also reordered 14 flights in 40 changes. A new connection now sends one event of each edge and waits 10 s, so this **is worse than in 0.8.0**: one stall lasted 40 s and ended only after two more changes of leader, and two others outlasted their runs.
+That it can last for hours, and that a restart of the leader ends it, follows from the source and was not run.
+
+The likely cure is to repeat the one unanswered event quickly, since repeats cannot reorder anything. It was not built. Newer servers answer a repeat of an event that is under way with the sequence zero, which `compare` would take for a second stream, and end the export.
