@@ -68,8 +68,9 @@ func (k *Count) Measures() uint64 { return k.measures }
 func (k *Count) goOn(log Account, now moment) {
 	k.leaps, k.ahead, k.gap, k.since = log.Leaps, 0, nil, tape{sightings: slices.Clone(log.Sightings)}
 	if i := k.since.find(k.own); i >= 0 {
-		k.since.read(Reading{k.own, now.mono}, now.mono)
-		k.ahead, k.since.sightings = min(k.since.uncounted(now), leastLeap), slices.Delete(k.since.sightings, i, i+1)
+		last := k.since.sightings[i]
+		gained := now.time.Sub(last.At) - now.mono.Sub(last.Reading.Shows) // A process that had run on would not have doubted its stopwatch either.
+		k.ahead, k.since.sightings = min(max(0, gained), leastLeap), slices.Delete(k.since.sightings, i, i+1)
 	}
 	k.changes++
 }

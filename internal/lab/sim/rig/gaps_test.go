@@ -152,6 +152,25 @@ func TestTheKernelsStopwatchMeasuresADowntimeWithoutTheBootMark(t *testing.T) {
 	})
 }
 
+func TestACrashDelaysNoRoomThatIsReservedAfterIt(t *testing.T) {
+	scriptOn(t, firstEdges(3, plan.TrustAlways), 2, func(s *stage) {
+		s.obtain(2*time.Second, "one that outlasts the crash", holder, s.request("out", unit.Mbps, time.Hour))
+		lateness := func() time.Duration {
+			get := s.bookForAMinute()
+			expires := s.ask(holder, get).Reservation.Expires
+			s.within(61*time.Second, "its room is freed", func() bool { return s.Check.Edge(holder).Live == 1 })
+			return s.Time().Sub(expires)
+		}
+		usual := lateness()
+		s.Machines[holder].Kill()
+		s.Run(5 * time.Minute)
+		s.bootAgain(holder)
+		if late := lateness(); late > usual+10*time.Millisecond {
+			s.fatalf("room is freed %v after an expiry, and was %v after", late, usual)
+		}
+	})
+}
+
 func TestAPeersStopwatchMeasuresASuspension(t *testing.T) {
 	scriptOn(t, firstEdges(3, plan.TrustAlways), 3, func(s *stage) {
 		get := s.bookForAMinute()
