@@ -3,6 +3,7 @@ package edge_test
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -81,6 +82,42 @@ func TestAnEdgeTakesNoMoreThanItCanRestartWith(t *testing.T) {
 			c.release(0, held[:len(held)/10]...)
 			c.must(0, c.reserve("alt", 1))
 		})
+	}
+}
+
+// Each renewal after a leap takes some memory, for which nothing was set aside.
+func TestAFullEdgeRenewsAllAfterADowntimeThatNothingMeasured(t *testing.T) {
+	c := startCluster(t, network{}, smallMachine, 1)
+	c.flood(func() call.Request { return c.reserve("alt", 1) })
+	held := c.list(0, "")
+	for _, m := range c.Machines {
+		m.PowerOff()
+	}
+	c.Run(10 * time.Second)
+	for _, m := range c.Machines {
+		c.start(m.ID)
+	}
+	c.ready(0)
+	c.Run(2 * time.Second)
+	for round := range 4 {
+		for some := range slices.Chunk(held, 1000) {
+			var batch []call.Request
+			for _, r := range some {
+				batch = append(batch, call.Request{Op: call.Extend, ID: r.ID, TTL: hour + time.Duration(round)})
+			}
+			for _, a := range c.askAll(0, batch...) {
+				if a.Outcome != call.OK {
+					t.Fatalf("it answers Extend with %+v", a)
+				}
+			}
+			c.Run(10 * tick)
+		}
+	}
+	c.Machines[0].PowerOff()
+	before := heapBytes()
+	c.start(0)
+	if tables := heapBytes() - before; 2*(tables+c.logBytes()) > smallMachine {
+		t.Fatalf("%d reservations take %d bytes, and their log %d", len(held), tables, c.logBytes())
 	}
 }
 
