@@ -56,6 +56,16 @@ func (t *tape) read(r Reading, now unit.Mono) {
 	}
 }
 
+// deduct has the sightings so far measure that much less.
+func (t *tape) deduct(d time.Duration) {
+	for i := range t.sightings {
+		t.sightings[i].At = t.sightings[i].At.Add(-d)
+	}
+	if t.counted != 0 {
+		t.counted = t.counted.Add(-d)
+	}
+}
+
 // reached is the time that stopwatches have counted up to, or zero.
 func (t *tape) reached(now unit.Mono) unit.Time {
 	if t.counted == 0 {

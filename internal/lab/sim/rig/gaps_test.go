@@ -182,6 +182,30 @@ func TestAPeersStopwatchMeasuresASuspension(t *testing.T) {
 	})
 }
 
+// The first reading after the suspension comes before the time has leapt, while the reboot's gap is still the last.
+func TestASuspensionAfterARebootIsCountedOnce(t *testing.T) {
+	for name, net := range map[string]func() *topology.Topology{"by peers": firstEdges(3, plan.TrustAlways), "by the battery clock too": withBatteries(3)} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, net, 2, func(s *stage) {
+				get := s.bookForAMinute()
+				ends := s.Time().Add(time.Minute)
+				s.Machines[holder].PowerOff()
+				s.makeAllClocksFast()
+				s.Run(5 * time.Second)
+				s.bootAgain(holder)
+				s.Run(5 * time.Second)
+				s.Machines[holder].Suspend()
+				s.Run(20 * time.Second)
+				s.Machines[holder].Resume()
+				s.Run(ends.Sub(s.Time()) - time.Second)
+				s.expectRead(get, call.Unavailable, "a second short of its ttl")
+				s.Run(4 * time.Second)
+				s.expectRead(get, call.NotFound, "after its ttl")
+			})
+		})
+	}
+}
+
 func TestABackupsCopyHasTheSightingsThatMeasureALostDisksGap(t *testing.T) {
 	scriptOn(t, firstEdges(3, plan.TrustAlways), 3, func(s *stage) {
 		s.bookForAMinute()
