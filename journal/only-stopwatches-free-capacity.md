@@ -95,6 +95,45 @@ It is a stopwatch with a grain of one second, so it measures each blackout up to
 A log does not name the machine that its battery readings came from. Instead they are dropped when the disk is not in its place, or a backup's copy is taken.
 It needs an operator's word because most machines copy their wall clock into it, and it is then just the wrong wall clock again. Our test machine has no battery clock, so the test on real processes gives the daemon a file in its place. **It has not run on real hardware.**
 
+## What a second model found
+
+A model tester tried the rules from the docs, in the simulator and on real processes, each with its own boot id and clocks.
+
+**A suspension was counted twice, and that overbooked.** The tester drew 480 stories in which every node is at random rebooted, killed or suspended, again and again, while all wall clocks are stepped alike. Twelve freed a reservation up to 6 s early.
+The first reading after a suspension arrives before the time has leapt. It was taken off the last gap, and then it measured the suspension's own gap too. Chaos runs clocks fast only as its last act, with no suspension after it, and the model has no freezes, so both missed this.
+Now whatever a late measure takes off a leap is also deducted from the sightings made since. All 480 pass. The price is that a reservation made between the two gaps can keep its room for longer, by at most the suspension.
+Dropping those sightings instead would have forced a frame for each, and left the edge with none for some seconds.
+
+**Steward machines measured almost nothing.** Only an edge's four peers were sighted, and in a large cluster those are edges. When 24 edges lost power and three steward machines did not, 20 kept their dead reservations. That is the likeliest blackout, since the machines stand in data centres.
+The pings that keep an edge's connections to them warm now sight two of them, which costs at most one more ping in 10 s. None of the 24 keeps anything.
+
+**The gate locked viewers out, even on an empty link.** It took `unavailable` for an edge that had not answered. Skipping the overdue id would count each viewer twice, so that on a link which was 80% full, only a quarter could return at once.
+Instead a Get in a batch shows the overdue reservation, so the gate can see that it is this viewer's. It releases that one and reserves the next id in one atomic batch, at no lower a rate. If the wall clocks were wrong, the piece that is on its way stays covered.
+
+**A crash was charged drift,** although the same stopwatch ran through it. After five minutes of downtime, all room came free 183 ms after its expiry instead of 73 ms, for hours. It is now as before the crash.
+
+**We built a way to reuse an overdue id, and took it out.** A Reserve with the same terms, over a minute after the stated expiry, ended the old reservation and admitted a new one in the same room. After a true blackout that passed the checker, with paths, links and groups.
+But if the wall clocks are all fast, the same request is a retry. The holder's reservation then ended before its time, and its revision named nothing, which the checker called `altered`. Renewing in place instead would revive an ended reservation in the first history.
+So a caller with a fixed id still waits, or releases the id and waits for its minute.
+
+These held. The times are those at which a rival got the room, after the true end of the ttl, on real processes.
+
+| Case | Late by |
+| --- | --- |
+| One edge reboots, in a cluster of two or of twelve | 0.17 s, 0.11 s |
+| Nine edges reboot, and three steward machines do not | 0.15 s |
+| All reboot with wall clocks two hours fast | 0.22 s, 0.32 s |
+| All reboot with wall clocks 5 s slow | 5.1 s |
+| An edge is upgraded from 0.8.0 without a reboot | 0.09 s |
+| It is off for 5 s before `finish-upgrade`, and after | 5.1 s, 0.12 s |
+| A blackout of 6 s under `trust_rtc`, with right and with fast wall clocks | 0.32 s, 2.05 s |
+| The same with a dead battery | 6.1 s |
+| The same with a battery clock that was set from the fast wall clock | **7.8 s early**, as the docs warn |
+
+So `trust_rtc` on a machine that keeps the kernel's 11-minute copy is as safe as its time server, which is what 0.8.0 was.
+An edge whose memory is full still renews everything after a leap. Its tables then grow by 36% and its log by 45%, which it can restart with, but it admits nothing new until over a tenth have ended.
+The audit's `late-boots` trial fails 0.8.0 with 83 `lost` and 455 `wrong-terms`, and finds no wrong answer now.
+
 ## What stays
 
 - A wall clock may pull the time by up to 700 ppm with no gap, since that is how a slow stopwatch is corrected. Clocks that are all slewed ahead can therefore still shorten a ttl by 2.5 s in an hour. Holding every reservation for that long would cure it, at a cost in every sound cluster.
