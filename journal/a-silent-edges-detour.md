@@ -47,6 +47,16 @@ One change mends the first two. The periodic look at the books now takes each ch
 It also corrects a copy that was made just before a last grant. We saw that by chance: the books showed 525 Mbps at the edge's death, and 800 Mbps a second later.
 The price is that the room returns up to 5 s after the quota, and only while the Arbiter and the old link's steward have leaders. While a detour lasts, the Arbiter's leader fetches those stewards' holders every 5 s.
 
+Counting the copy against class limits costs rejections, which the audit calls false since it does not count the silent edge's traffic. These are those of the night's reroute beside an edge that is cut off for a second, among about 3,900 requests, on a busy machine.
+
+| Build | False rejects in each run |
+| --- | --- |
+| Before these changes | 11, 25, 28, 72 |
+| With them, but with no room taken from class limits | 58, 63 |
+| With all of them | 145, 165, 231 |
+
+We kept it, since a class could otherwise pass its limit on the real link. Copying the edge's charge under the old link's limits would be tighter where it holds much of a higher class, and has not been tried.
+
 For some seconds after an edge died, `status` showed frozen room and three sound edges, since no steward had missed it yet. It now goes by the plan that an edge was last heard to follow. `headroom link` lists the edge as a holder.
 
 On real processes, the room stayed frozen through a refounding of both stewards and a second reroute, and `fence end` freed it.

@@ -87,6 +87,7 @@ In each, the failing edge's path had a `protect` list and a link that the adopte
 | A local time in the night when clocks change | It took one of two meanings, or an hour that does not exist. | Such a time is refused. A zone may follow a space. |
 | A notification with 1,100 alerts | It was over the gateway's 256 KiB, so no outage began. | The limit is 32 MiB, and the token is checked before the body is read. The manual's route groups by the label. |
 | Alerts with no fingerprint | One with a mistyped name passed for another circuit's alarm, and got status 204. | The name stands in for the fingerprint. |
+| Fifty viewers at the gate, through 24 reroutes | Five of 7,922 requests were refused, each between a `link-down` and its reroute. | The gate tries again within the second for which it waits for quota. |
 | Renaming a duct that is out, with `--yes` | `status` said that paths avoid the old name. | It says that the outage covers nothing. |
 
 [Its findings about silent edges](a-silent-edges-detour.md#what-a-second-model-found) are in that entry. These held on real processes:
@@ -98,7 +99,7 @@ In each, the failing edge's path had a `protect` list and a link that the adopte
 - A cluster of 0.8.0 before and after its upgrade, and 26 ways in which people save an inventory.
 - A call through Kamailio across three reroutes. It was hung up only when no circuit was left.
 
-The gate and a wrong clock at a real leader were not tried.
+A wrong clock at a real leader was not tried.
 
 ## What is left out
 
