@@ -22,6 +22,7 @@ type allocation struct {
 	reuses       uint32 // the plan.Link's, as of when the allocator last began afresh
 	holders      map[unit.NodeID]*holder
 	draining     bool
+	overfull     bool // its use does not fit beside the detours
 	toldEarly    bool // a line has shown a change of draining ahead of the deal, which may find it undone
 	frozen       bool
 	listed       bool // it is in dealing.due
@@ -244,8 +245,12 @@ func (l *leader) deal(now unit.Mono) unit.Mono {
 
 func (l *leader) dealLink(now unit.Mono, t *allocation) {
 	link := t.link
-	if t.toldEarly || t.draining != link.Draining() || t.frozen != (link.Unknown > 0) {
-		t.draining, t.frozen, t.toldEarly = link.Draining(), link.Unknown > 0, false
+	fenced := l.frozen(link)
+	books := policy.Books{Capacity: link.Capacity, Fenced: fenced, Pool: link.Capacity - link.Quota - fenced}
+	books.Owed = max(fenced-link.Frozen()-link.Pool(), 0)
+	overfull := fenced > link.Frozen() && t.allocator.Overfull(books)
+	if t.toldEarly || t.draining != link.Draining() || t.overfull != overfull || t.frozen != (link.Unknown > 0) {
+		t.draining, t.overfull, t.frozen, t.toldEarly = link.Draining(), overfull, link.Unknown > 0, false
 		l.site.Pacer.Spend(work.Cost(len(l.roster)) * work.Glance)
 		for _, s := range l.roster {
 			if holder := t.holders[s.node]; holder != nil {
@@ -253,9 +258,6 @@ func (l *leader) dealLink(now unit.Mono, t *allocation) {
 			}
 		}
 	}
-	fenced := l.frozen(link)
-	books := policy.Books{Capacity: link.Capacity, Fenced: fenced, Pool: link.Capacity - link.Quota - fenced}
-	books.Owed = max(fenced-link.Frozen()-link.Pool(), 0)
 	turnsAt := l.keepTurns(now, t, books)
 	books.Fenced, books.Pool = books.Fenced+t.turns.withheld, books.Pool-t.turns.withheld
 	orders, next := t.allocator.Allocate(now, books, t.sharers, l.dealing.orders[:0])
@@ -289,7 +291,7 @@ func (s *holder) line(a *ledger.Account) wire.StatementLine {
 	s.allocation.toldEarly = s.allocation.toldEarly || link.Draining() != s.allocation.draining
 	total := a.Total(link.ID)
 	l := wire.StatementLine{
-		Link: total.Link, Granted: total.Granted, Returned: total.Returned,
+		Link: total.Link, Granted: total.Granted, Returned: total.Returned, Overfull: s.allocation.overfull,
 		Draining: link.Draining(), Urgent: s.urgent || s.recalled, Advice: s.advice, Relief: s.relief, UpTo: s.returner.Turns,
 	}
 	s.pending, s.urgent, s.recalled = false, false, l.Urgent

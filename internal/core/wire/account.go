@@ -235,6 +235,10 @@ type StatementLine struct {
 
 	UpTo    []unit.Kbps `pb:"8" since:"8"` // These are the Turns of a policy.Returner.
 	Removed bool        `pb:"9" since:"8"` // The link has been removed, and its limits with it. The edge's plan may still have them.
+
+	// Overfull says that the link's use does not fit beside the detours, so the edge must take no more and return all slack.
+	// Unlike Draining, it leaves standbys and streams alone, and makes nobody give way.
+	Overfull bool `pb:"10" since:"8"`
 }
 
 func init() {

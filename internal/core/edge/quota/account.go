@@ -80,7 +80,7 @@ func (a *account) enter(epoch unit.Epoch) {
 	a.fences = fenceList{}
 	for _, s := range a.shares {
 		s.granted, s.returned, s.sent, s.draining, s.gauge = 0, 0, 0, false, policy.Estimator{}
-		s.inherits, s.stated, s.renewals = false, false, nil
+		s.inherits, s.stated, s.overfull, s.renewals = false, false, false, nil
 	}
 }
 

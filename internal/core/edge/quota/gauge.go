@@ -66,7 +66,7 @@ func (q *Accounts) Vacate(s *Share, less unit.Kbps) {
 // reviewShare returns when the share wants its next review.
 func (q *Accounts) reviewShare(now unit.Mono, s *Share) unit.Mono {
 	move := policy.Move{Return: s.Slack(), Next: unit.Never}
-	if !s.Leaving && !s.draining {
+	if !s.Leaving && !s.owesSlack() {
 		s.gauge.Timed(now, s.account.end.Trip())
 		move = s.gauge.Review(now, s.taken(), s.Slack())
 	} else if move.Return > 0 {
@@ -125,7 +125,7 @@ func (q *Accounts) line(now unit.Mono, s *Share) wire.ReportLine {
 
 // advise takes the soft part of a statement's line. refill is the round trip, if this answers an urgent report.
 func (q *Accounts) advise(now unit.Mono, s *Share, l *wire.StatementLine, refill time.Duration) {
-	s.draining = l.Draining
+	s.draining, s.overfull = l.Draining, l.Overfull
 	q.hearRelief(now, s, l.Relief)
 	s.gauge.Advised(now, l.Advice, refill)
 	if s.renewals != nil && l.Advice.TooLarge > 0 { // Otherwise the leader has yet to hear of the share.

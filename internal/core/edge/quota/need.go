@@ -38,7 +38,7 @@ func (n *Need) decide(now unit.Mono, k book.Key) policy.Fit {
 	}
 	v := policy.NoRoom
 	n.Share.gauge.Timed(now, n.Share.account.end.Trip())
-	if !n.Share.draining {
+	if !n.Share.owesSlack() {
 		v = n.Share.gauge.Decide(now, n.request(k), n.Spare)
 	}
 	if v == policy.Fits {

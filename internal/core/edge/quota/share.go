@@ -24,6 +24,7 @@ type Share struct {
 	sharers  int
 	Leaving  bool // No path uses the link any more.
 	draining bool
+	overfull bool // See wire.StatementLine.
 	Down     bool
 	touched  bool    // It waits for a review.
 	wanting  bool    // It has asked for quota for its standby or its claims.
@@ -63,6 +64,9 @@ func (s *Share) quota() unit.Kbps { return s.granted - s.returned }
 func (s *Share) taken() unit.Kbps { return s.charged() + s.standby }
 
 func (s *Share) Slack() unit.Kbps { return max(0, s.quota()-s.taken()) }
+
+// owesSlack reports whether all that is freed of the share goes to the steward, and not to other requests.
+func (s *Share) owesSlack() bool { return s.draining || s.overfull }
 
 // Covers is the fit test: it reports whether the quota would cover the use, if that changed by so much.
 func (s *Share) Covers(more unit.Kbps) bool {

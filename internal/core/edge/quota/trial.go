@@ -26,7 +26,7 @@ type trialLoad struct {
 	weighed []weighed    // The policy has been asked these.
 	totals  []trialTotal
 	total   unit.Kbps
-	owed    unit.Kbps // It has freed this much of a draining link, which goes to the steward and not to its later parts.
+	owed    unit.Kbps // It has freed this much of a share that owes its slack, which goes to the steward and not to its later parts.
 	peak    unit.Kbps
 
 	wasOverdrawn, wasShort bool
@@ -121,7 +121,7 @@ func (t *Trial) Use(s *Share, more unit.Kbps, part, rank, ahead int) {
 	case more > 0:
 		upTo := l.with(more, part, rank, ahead)
 		l.peak, l.totals = max(l.peak, upTo.total), append(l.totals, upTo)
-	case s.draining:
+	case s.owesSlack():
 		l.owed -= more
 	}
 	if l.total += more; rank < len(l.classes) {

@@ -9,6 +9,8 @@ var outageBugs = []bug{
 		"steward/detours.go", "if !d.Since.After(follows) {", "if BUG || !d.Since.After(follows) {"},
 	{"a detour leaves idle edges their slack", check.Overbooked, "TestADetourTakesBackAnIdleEdgesSlack",
 		"steward/deal.go", "-link.Pool(), 0)\n", "-link.Pool(), 0)\n	if BUG { books.Owed = 0 }\n"},
+	{"what is released beside a detour is booked again", check.Overbooked, "TestWhatIsReleasedOnALinkThatADetourOverfillsIsNotBookedAgain",
+		"edge/quota/share.go", "s.draining || s.overfull }", "s.draining || !BUG && s.overfull }"},
 	{"a detour takes nothing of a class limit", check.Overbooked, "TestADetourCountsAgainstClassLimits",
 		"steward/detours.go", "{ return d.byLink[link.Of] }", "{ if BUG { return d.byLink[link.ID] }; return d.byLink[link.Of] }"},
 }
