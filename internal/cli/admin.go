@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
@@ -143,6 +144,9 @@ func callOn[A, Q any](ctx context.Context, l *line, token, method string, reques
 		message := failure.Message()
 		if failure.Code() == connect.CodeUnimplemented {
 			message = fmt.Sprintf("%s does not know this command (%s); if it runs an earlier release, upgrade every node, and then run 'headroom finish-upgrade'", l.url, message)
+		}
+		if errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) {
+			message = fmt.Sprintf("the connection to %s broke before its answer, so the call may have taken effect; it is safe to run the command again", l.url)
 		}
 		if host, secure := strings.CutPrefix(l.url, "https://"); secure && !connect.IsWireError(err) {
 			message += client.ProxyNote(host)
