@@ -71,6 +71,32 @@ func TestARateThatARefreshLeavesOutStays(t *testing.T) {
 	}
 }
 
+func TestARefreshThatLeavesOutARateCanRaiseItsRTCP(t *testing.T) {
+	n, _, p := startProxy(t)
+	onlyRTCP := strings.NewReplacer("b=AS:500", "b=RS:8000\nb=RR:24000").Replace
+	p.call(dials(home)+isConnected+onlyRTCP(upgrades(500)), picksUp(500)+onlyRTCP(agrees(500)))
+	p.finish()
+	n.holds("down=596 up=596")
+}
+
+// The session's rate was stated for the audio alone.
+func TestAnEarlierSessionRateDoesNotCoverANewStream(t *testing.T) {
+	const video = "\nm=video 40002 RTP/AVP 34\nb=AS:500"
+	for name, atFirst := range map[string]string{"that is added": "", "that was declined": "\nm=video 0 RTP/AVP 34"} {
+		t.Run(name, func(t *testing.T) {
+			n, _, p := startProxy(t)
+			audioOnly := strings.NewReplacer(video, atFirst, "\nb=AS:64", "", "t=0", "b=AS:84\nt=0").Replace
+			unrated := strings.NewReplacer("\nb=AS:64", "", "\nb=AS:500", "").Replace
+			p.call(audioOnly(dials(home))+isConnected+pause+unrated(upgrades(500)), audioOnly(picksUp(500))+agrees(2000))
+			p.awaitPause()
+			n.holds("down=84 up=84")
+			p.goOn()
+			p.finish()
+			n.holds("down=2064 up=2064")
+		})
+	}
+}
+
 func TestARateThatOverflowsANumberIsRefused(t *testing.T) {
 	for _, rate := range []string{"b=AS:4294968", "b=AS:4294967796", "b=TIAS:42949672960000"} {
 		t.Run(rate, func(t *testing.T) {
