@@ -132,8 +132,12 @@ func (a *admin) makeFirstSigners(p *plan.Plan) ([]firstSigner, error) {
 		if i > 0 && !valid {
 			continue
 		}
-		key := cmp.Or(credential.SigningKey, pki.NewSigningKey())
-		if err := nodedir.EditCredential(path, func(c *pki.Credential) { c.SigningKey = key }); err != nil {
+		var key plan.SigningKey
+		err = nodedir.EditCredential(path, func(c *pki.Credential) {
+			key = cmp.Or(c.SigningKey, pki.NewSigningKey()) // The cluster may be about to trust one that another run has saved.
+			c.SigningKey = key
+		})
+		if err != nil {
 			return nil, fmt.Errorf("the admin's signing key cannot be saved in %s: %w", path, err)
 		}
 		if !slices.ContainsFunc(signers, func(s firstSigner) bool { return s.key == key }) {
@@ -170,11 +174,7 @@ func (a *admin) reportFirstSigners(p *plan.Plan, signers []firstSigner) error {
 		if !slices.Contains(p.Anchors().Valid, s.key.Public()) {
 			continue // Another admin's run came first.
 		}
-		err := nodedir.EditCredential(s.path, func(c *pki.Credential) {
-			c.SigningKey = s.key // A run that has lost the race may have saved its own.
-			c.TrustSignersOf(p)
-		})
-		if err != nil {
+		if err := nodedir.EditCredential(s.path, func(c *pki.Credential) { c.TrustSignersOf(p) }); err != nil {
 			return err
 		}
 		a.say("%s now has the signing key that changes need. Back it up, and replace any copies of it.\n", s.path)

@@ -3,9 +3,11 @@ package cli
 import (
 	"cmp"
 	"context"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -197,17 +199,23 @@ func TestFinishUpgradeIsRepeatedWithEitherFileAfterAnInterruption(t *testing.T) 
 	}
 }
 
-func TestFinishUpgradeKeepsItsKeyAlthoughARivalRunHasSavedAnother(t *testing.T) {
+// Any of them may win and then be interrupted, so the file must have the key of each from the start.
+func TestRunsOfFinishUpgradeWithOneFileAgreeOnItsKey(t *testing.T) {
 	e, a := newScriptedEdge(t)
-	files := beforeSigning(t, e, a)
-	e.propose = func(next *plan.Plan) error {
-		e.plan = next
-		return nodedir.EditCredential(files[0], func(c *pki.Credential) { c.SigningKey = pki.NewSigningKey() })
+	file := beforeSigning(t, e, a)[0]
+	runs := make([][]firstSigner, 16)
+	var all sync.WaitGroup
+	for i := range runs {
+		run := &admin{connection: &connection{credential: a.credential}, to: a.to}
+		all.Go(func() { runs[i] = sure(run.makeFirstSigners(e.plan)) })
 	}
-	if err := a.finishUpgrade(true); err != nil {
-		t.Fatal(err)
+	all.Wait()
+	for _, signer := range slices.Concat(runs...) {
+		if sure(pki.LoadCredential(signer.path)).SigningKey != signer.key {
+			t.Fatalf("a run would have the cluster trust a key that %s lacks", signer.path)
+		}
 	}
-	if sure(pki.LoadCredential(files[0])).SigningKey.Public() != e.plan.Seal.By {
-		t.Error("the key that the cluster trusts is in no file")
+	if left := sure(os.ReadDir(filepath.Dir(file))); len(left) != 1 {
+		t.Errorf("the file's folder has %v", left)
 	}
 }

@@ -155,13 +155,19 @@ func (c *Cluster) UpdateCredential(path string, authoritiesPEM []byte) error {
 	})
 }
 
-// EditCredential replaces a credential file, whole or not at all.
+// EditCredential replaces a credential file, whole or not at all. Edits of one file take turns, so that none undoes another.
 func EditCredential(path string, edit func(*pki.Credential)) error {
-	credential, err := pki.LoadCredential(path)
+	path, err := filepath.EvalSymlinks(path) // Whoever uses the file may not go through the link.
 	if err != nil {
 		return err
 	}
-	if path, err = filepath.EvalSymlinks(path); err != nil { // Whoever uses the file may not go through the link.
+	unlock, err := lockBeside(path)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	credential, err := pki.LoadCredential(path)
+	if err != nil {
 		return err
 	}
 	edit(&credential)

@@ -30,6 +30,24 @@ func Lock(dir string) (*os.File, error) {
 
 func waitForLock(f *os.File) error { return unix.Flock(int(f.Fd()), unix.LOCK_EX) }
 
+// lockBeside waits for its turn at a file that gets replaced. The lock is a second file, since 'up' holds the folder's. Unlock removes it.
+func lockBeside(path string) (unlock func(), _ error) {
+	for {
+		f, err := os.OpenFile(path+".lock", os.O_RDWR|os.O_CREATE, private)
+		if err != nil {
+			return nil, err
+		}
+		held, err := f.Stat()
+		if err = cmp.Or(err, waitForLock(f)); err != nil {
+			return nil, errors.Join(err, f.Close())
+		}
+		if named, err := os.Stat(f.Name()); err == nil && os.SameFile(held, named) {
+			return func() { _, _ = os.Remove(f.Name()), f.Close() }, nil
+		}
+		_ = f.Close() // Its last holder has removed it.
+	}
+}
+
 // Identity tells a lock file from its copies. It outlasts a change of owner or mode, unless the file system keeps no birth times.
 func Identity(path string) (string, error) {
 	f, err := identify(path)
