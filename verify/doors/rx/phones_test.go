@@ -1,6 +1,7 @@
 package rx
 
 import (
+	"fmt"
 	"net"
 	"strings"
 	"syscall"
@@ -315,6 +316,31 @@ func TestAProxyThatIsShortOfMemoryTakesOnlyEmergencyCalls(t *testing.T) {
 			n.holds(c.held)
 		})
 	}
+}
+
+// Kamailio's figure for its free memory is up to a second old, and these calls all come within that.
+func TestABurstOfCallsIsRefusedBeforeItCanUseUpTheMemory(t *testing.T) {
+	const calls = 300
+	_, _, p := startProxy(t)
+	p.flags = []string{"-m", "28"}
+	p.restart()
+	conn, err := net.Dial("udp", p.address)
+	rig.Check(t, err)
+	defer conn.Close()
+	p.kamailio.Signal(syscall.SIGSTOP)
+	for i := range calls {
+		fmt.Fprintf(conn, strings.Replace(bareRequest, "the-call", "%[5]d", 1), "INVITE", "bob", p.address, conn.LocalAddr(), i)
+	}
+	p.kamailio.Signal(syscall.SIGCONT)
+	rig.Check(t, conn.SetReadDeadline(time.Now().Add(rig.Hung)))
+	for taken, reply := 0, make([]byte, 11); taken < calls; taken++ {
+		_, err := conn.Read(reply)
+		if rig.Check(t, err); string(reply) == "SIP/2.0 503" {
+			rig.Check(t, rig.Unless(taken > 0, "the proxy has taken no call"))
+			return
+		}
+	}
+	t.Error("the proxy has taken every call")
 }
 
 func TestAnUpgradeThatDoesNotFitIsHungUpAfterTheProxyRestarts(t *testing.T) {
