@@ -23,7 +23,14 @@ func (s *stage) forge(m wire.Message) {
 	s.Run(time.Second)
 }
 
-func TestAnEdgesKeyChangesNoPlan(t *testing.T) {
+func TestAnEdgesKeyChangesNoPlan(t *testing.T) { offerThiefsPlan(t, plan.SupportedFeatures) }
+
+// Nothing is signed then, so only the steward machines' word guards the plan.
+func TestAnEdgesKeyChangesNoPlanBeforeAnUpgradeIsFinished(t *testing.T) {
+	offerThiefsPlan(t, plan.BaseFeatures)
+}
+
+func offerThiefsPlan(t *testing.T, features plan.Features) {
 	scriptOn(t, withMachines(1, 2, 3), 1, func(s *stage) {
 		genuine := s.Plan()
 		forged := placement.Amend(genuine, func(p *plan.Plan) { p.Tokens = []plan.Token{{Name: "thief", Role: plan.RoleAdmin}} })
@@ -44,7 +51,7 @@ func TestAnEdgesKeyChangesNoPlan(t *testing.T) {
 				s.fatalf("n%d lacks the genuine plan", id)
 			}
 		}
-	})
+	}, func(s *stage) { s.FoundAt(features) })
 }
 
 func TestAnEdgesKeySpeaksForNoSteward(t *testing.T) {
