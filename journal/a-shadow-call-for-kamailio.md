@@ -98,6 +98,21 @@ The first try at repeats had two faults under overload. A repeat could outlast i
 It could not break the directions, LF-only SDP, 30 streams, phones on TCP or IPv6 or behind NAT, or any kind of refresh of an emergency call while the edge or the gateways were dead or frozen. Each such call was hung up when its booked lifetime ended.
 A phone cannot reach the shadow call, and its own `Booking` and `Verdict` headers do nothing. But a made-up `Route` has a call booked as any subscriber's. Signing the route would need a secret that outlasts a restart, and the example already believes a phone's rates and its `BYE`, so the manual only says so.
 
+The example of 0.8.0 was no safer in this, since it took the subscriber from the address in the phone's own SDP.
+
+A second model tester tried those fixes. An earlier session rate stayed even when the phone added a stream, so a video call of 2,064 kbps was booked at its audio's 84. It now stays only for the streams that it was stated for.
+And the check of free memory came too late far below a thousand calls a second, since Kamailio measures that only once a second. The example now counts 160 KB for each call since the last measurement.
+These runs had 64 MB, calls of 3 s for 18 s, and 120 emergency calls among them.
+
+| Calls a second | Emergency calls that failed, before and after | Log lines about failed allocations, before and after |
+| --- | --- | --- |
+| 100 | 0 and 0 | 0 and 0 |
+| 300 | 10 and 0 | 2,736 and 0 |
+| 500 | 5 and 0 | 7,548 and 0 |
+| 1,000 | Not run, and 0 | Not run, and 246 |
+
+With 512 MB and 1,000 calls a second, memory lasts and the processor does not. The socket then loses emergency calls like any others: 48 of 120 failed, from phones that repeated nothing.
+
 Two things were left as they are. An audio call whose session states `b=CT:99980` is weighed at that, as in 0.8.0, which is the safe side. And no callee is booked, since the example routes no incoming calls.
 
 ## What is left

@@ -99,10 +99,15 @@ A model tester who had not written this ran the manual's procedures on real proc
 | --- | --- | --- |
 | After two reroutes, gateways, exports and fleets missed later changes, such as a new edge or a revoked key. No thief was needed. | A node compared its plan's rank, which counts signed versions first, with a directory's bare version. Each further reroute hid one more change. | It compares versions. |
 | After an interrupted `finish-upgrade` with another admin's file, the folder's `admin.json` did not believe the cluster. No later run named the file to back up. | A file learnt the other's key only after the commit. | The two keys add each other, and a later run completes the files. |
-| Two runs of `finish-upgrade` with one file could leave the trusted key in no file. | Each saved a key, and the loser could save last. | The winner saves its key again. |
+| Two runs of `finish-upgrade` with one file could leave the trusted key in no file. | Each saved a key, and the loser could save last. | At first the winner saved its key again. Now the runs share one key, as told below. |
 | With a revoked admin's key, a node had a command with the folder sign its token. | A plan of the folder's own rank counted as older, and `apply` knew its preview by the rank alone. | Only an older plan may be by a revoked admin, and the preview must have the same seal. |
 | One false date barred planned outages for good. | The time of routing never went back. | It goes back if it is over a minute ahead of a confirmed clock, and what has begun stays in force. |
 | `rescue finish` deleted the file that nodes which were away still need. | It dated from when the file held only a token. | The file stays. |
+
+A second model tester killed three simultaneous runs of `finish-upgrade` up to 12 ms after the first key was saved. In one trial of eight the cluster then trusted a key that no file had, since the winner never came to save its key again.
+Edits of a credential file now take turns under a lock, and a run keeps the key that it finds there. None of 60 such trials then lost the key. The lock is a second file: `up` holds the folder's, and the credential file itself is replaced by each edit.
+
+That tester also found that the signature had hidden an older guard. With the rule that only steward machines are believed taken out, `TestAnEdgesKeyChangesNoPlan` still passed. It now also runs before `finish-upgrade`, and fails there without the rule.
 
 The recovery from a theft had been reasoned and never run. As it was written, it left the thief's paths in force, left gateways with the thief, and restarted too few nodes. The manual now has [six steps](../docs/credentials.md#recover-from-a-theft).
 One claim was too dark. A node that has once confirmed its plan goes on taking tokens whatever a thief names, so the revocation went through while the thief was still connected.
