@@ -135,11 +135,13 @@ func (p *Precedence) Withheld(free, capacity unit.Kbps) unit.Kbps {
 }
 
 // Deal sets the Turns, so that each class leaves the free capacity that more important ones may yet need.
-func (p *Precedence) Deal(free unit.Kbps) {
+func (p *Precedence) Deal(free, capacity unit.Kbps) {
 	classes := len(p.unheard)
+	all := p.before(classes) - p.unheard[classes-1] + at(p.unheard, classes-2, 0) // Nothing is kept for the last class of an edge that is unheard.
+	scarce := !fitsWhole(all, free, capacity)
 	next := make([]unit.Kbps, classes*len(p.Returners)) // By edge, and then by rank.
 	for rank := range classes {
-		if ahead := p.before(rank); ahead > 0 {
+		if ahead := p.before(rank); scarce && ahead > 0 {
 			p.dealClass(rank, max(free-ahead, 0), func(edge int, level unit.Kbps) { next[edge*classes+rank] = level })
 			continue
 		}

@@ -82,7 +82,7 @@ func (l *leader) keepTurns(now unit.Mono, t *allocation, books policy.Books) uni
 		return unit.Never
 	}
 	free := t.allocator.Free(books)
-	p.Deal(free)
+	p.Deal(free, books.Capacity)
 	for _, h := range returners {
 		if h.returner.Changed {
 			l.mention(h, true)

@@ -91,7 +91,12 @@ func (b *Books) Confirm(k book.Key, entry *book.Entry, why Occasion) bool {
 		return on.Uncovered(entry, (*quota.Share).Overdrawn) == nil
 	}
 	h, competes := b.HoldingOf(b.Text(k), entry), why == Asked || b.IsCovered(k)
-	blamed := on.Uncovered(entry, func(s *quota.Share) bool { return !competes && s.Scarce() || b.Overdraws(k, s, &h, &h) })
+	blamed := on.Uncovered(entry, func(s *quota.Share) bool {
+		if !competes && b.trial == nil { // What one read covers must not change the answer to another, so all have the quota or none has.
+			return s.Scarce()
+		}
+		return !competes && s.Scarce() || b.Overdraws(k, s, &h, &h)
+	})
 	if blamed != nil && why == Asked {
 		b.Ask(k, &h, &h)
 	}

@@ -165,7 +165,7 @@ func (s *Share) Lacking() bool { return s.short() || s.Overdrawn() && s.excused 
 // Scarce reports whether the share's quota is too little to confirm restored reservations that do not ask.
 func (s *Share) Scarce() bool {
 	r := s.renewals
-	return s.Overdrawn() || s.Excuses() && r != nil && !r.allows(max(len(r.upTo)-1, 0), s.used)
+	return s.Overdrawn() || s.Excuses() && r != nil && len(r.upTo) > 0 && s.used > slices.Min(r.upTo)
 }
 
 // awaited is the least quota that restored reservations wait for, or zero.
