@@ -42,6 +42,8 @@ func TestARenewalIsToldWhetherItsQuotaIsOnItsWay(t *testing.T) {
 	c := newCluster(t, network{})
 	held := c.openSessions("bare", 60)
 	c.doubt()
+	others, _ := c.fill(1, "bare", sessionRate) // This recalls the loan,
+	c.release(1, others...)                     // which is still on its way back.
 	var renewals []call.Request
 	for _, r := range held[:15] {
 		renewals = append(renewals, extending(r))
@@ -49,7 +51,9 @@ func TestARenewalIsToldWhetherItsQuotaIsOnItsWay(t *testing.T) {
 	if a := c.askAll(0, renewals...)[len(renewals)-1]; a.Reason != call.QuotaOnItsWay {
 		t.Errorf("one that fits is answered %+v", a)
 	}
-	c.renewSome(held)
+	for _, r := range held {
+		c.insist(extending(r))
+	}
 	if a := c.ask(0, extending(held[len(held)-1])); a.Reason != call.CatchingUp {
 		t.Errorf("one that does not is answered %+v", a)
 	}

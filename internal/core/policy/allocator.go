@@ -59,7 +59,9 @@ func (a *Allocator) Hear(now unit.Mono, node unit.NodeID, sig Signal, used, quot
 	s.live, s.recalled, s.polled, s.heardAt, s.fade = true, false, false, now, 1
 	s.need, s.wanted, s.boosted, s.unheard = 0, 0, 0, 0
 	s.quota, s.used, s.signal = quota, min(sane(used), quota), sig
-	s.unrenewed = max(sane(s.bounds.Unrenewed)-sane(sig.Want), 0)
+	if unrenewed := max(sane(s.bounds.Unrenewed)-sane(sig.Want), 0); unrenewed != s.unrenewed {
+		s.unrenewed, a.stirred = unrenewed, true
+	}
 	s.curve.reset()
 	s.appraised = false // that waits until the Books are known
 	a.count(s, 1)
@@ -83,6 +85,7 @@ func (a *Allocator) Remove(node unit.NodeID) {
 func (a *Allocator) Allocate(now unit.Mono, b Books, sharers int, orders []Order) ([]Order, unit.Mono) {
 	l := &a.link
 	wasFull := l.full
+	b.Pool += l.lendable
 	a.stirred = a.stirred || max(b.Pool, 0) != l.pool || b.Capacity != l.capacity || b.Owed > 0
 	l.capacity, l.pool, l.free = b.Capacity, max(b.Pool, 0), a.Free(b)
 	l.unfenced = max(b.Capacity-b.Fenced, 0)
@@ -162,14 +165,14 @@ func (a *Allocator) serve() (short unit.Kbps) {
 		switch {
 		case s.answer || s.ordered || a.starved(s, advice) && l.pool >= min(lack, kbps(s.demand.mean/2)):
 			a.tell(s, min(lack, l.pool), Quiet)
-		case s.misled(advice), l.sharers == 1 && s.spare() > advice.High: // Nobody else would recall it.
+		case s.misled(advice), s.underratesRoom(advice), l.sharers == 1 && s.spare() > advice.High: // Nobody else would recall it.
 			a.tell(s, 0, Quiet)
 		}
 		wanting := s.lacks() > 0 || a.starved(s, advice)
 		if wanting {
 			short += advice.Low - s.spare()
 		}
-		if wanting || s.signal.Least > s.need-s.wanted || s.signal.Want > 0 { // room may yet turn up
+		if wanting || s.signal.Least > s.need-s.wanted || s.signal.Want > 0 || s.unrenewed > 0 { // room may yet turn up
 			s.queued, waiting = true, append(waiting, s)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 type linkState struct {
 	capacity, free, pool unit.Kbps
 	unfenced             unit.Kbps // the capacity less the fences
+	lendable             unit.Kbps // as in MayLend
 	hoped                unit.Kbps // so much more may turn out to be free
 	audited              bool      // the edges have lately been asked for their figures
 	sharers              int
@@ -49,7 +50,7 @@ func (a *Allocator) settle() {
 	l := &a.link
 	a.settleFull()
 
-	budget := kbps(float64(min(l.free-a.needs-a.boosts-a.loanable(), a.leanSlack())) * a.dealtShare())
+	budget := kbps(float64(min(l.free-a.needs-a.boosts-max(a.loanable()-l.lendable, 0), a.leanSlack())) * a.dealtShare())
 	free := l.freeShare()
 	l.cost = messageCost * math.Pow(fullMessageCost/messageCost, between(free, fullEnds, sheddingBegins))
 	// On a tight link, capacity in the pool admits nobody. On a roomy one it serves a surge or a

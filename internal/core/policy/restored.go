@@ -24,12 +24,15 @@ func (r *Restored) Equal(o *Restored) bool {
 		slices.Equal(r.Unrenewed, o.Unrenewed) && slices.Equal(r.Asked, o.Asked) && slices.Equal(r.UpTo, o.UpTo)
 }
 
-// Total is all that is unrenewed. The receiver may be nil.
-func (r *Restored) Total() unit.Kbps {
+// InTurn is the unrenewed use that need not leave the room to more important classes. The receiver may be nil.
+func (r *Restored) InTurn() (amount unit.Kbps) {
 	if r == nil {
 		return 0
 	}
-	return at(r.Unrenewed, len(r.Unrenewed)-1, 0)
+	for rank := range r.Unrenewed {
+		amount += min(r.OfClass(rank), r.headroom(r.UpTo, rank))
+	}
+	return amount
 }
 
 // Want is the slack to fetch for the asks that it is the edge's turn to serve. The receiver may be nil.
@@ -116,14 +119,14 @@ func (p *Precedence) before(rank int) unit.Kbps {
 	return sum
 }
 
-// Withheld is how much of the free capacity no edge is to be dealt, so that the restored reservations of all but the last class
-// find some when they ask. It is never more than the part of a link that may lie idle in any case.
-func (p *Precedence) Withheld(free, capacity unit.Kbps) unit.Kbps {
+// Withheld is how much of the free capacity no new reservation is to have, so that the restored ones of all but the last class
+// find some when they ask. It is never more than the part of a link that may lie idle in any case. What no unheard edge may need can be lent.
+func (p *Precedence) Withheld(free, capacity unit.Kbps) (kept, lendable unit.Kbps) {
 	last := len(p.unheard) - 1
 	if fitsWhole(p.before(last+1), free, capacity) {
-		return 0
+		return 0, 0
 	}
-	kept := min(p.before(last), free, kbps(promised*float64(capacity)))
+	kept = min(p.before(last), free, kbps(promised*float64(capacity)))
 	for _, r := range p.Returners {
 		for rank := range last {
 			if turn := min(at(r.Asked, rank, 0), r.headroom(r.Turns, rank)); r.Least <= free {
@@ -131,18 +134,19 @@ func (p *Precedence) Withheld(free, capacity unit.Kbps) unit.Kbps {
 			}
 		}
 	}
-	return max(kept, 0)
+	return max(kept, 0), max(kept-at(p.unheard, last-1, 0), 0)
 }
 
 // Deal sets the Turns, so that each class leaves the free capacity that more important ones may yet need.
-func (p *Precedence) Deal(free, capacity unit.Kbps) {
+// The edges' usual requests move the free capacity by up to the margin.
+func (p *Precedence) Deal(free, margin, capacity unit.Kbps) {
 	classes := len(p.unheard)
 	all := p.before(classes) - p.unheard[classes-1] + at(p.unheard, classes-2, 0) // Nothing is kept for the last class of an edge that is unheard.
 	scarce := !fitsWhole(all, free, capacity)
 	next := make([]unit.Kbps, classes*len(p.Returners)) // By edge, and then by rank.
 	for rank := range classes {
 		if ahead := p.before(rank); scarce && ahead > 0 {
-			p.dealClass(rank, max(free-ahead, 0), func(edge int, level unit.Kbps) { next[edge*classes+rank] = level })
+			p.dealClass(rank, max(free-ahead, 0), margin, func(edge int, level unit.Kbps) { next[edge*classes+rank] = level })
 			continue
 		}
 		for edge := range p.Returners {
@@ -164,9 +168,9 @@ func (p *Precedence) Deal(free, capacity unit.Kbps) {
 	}
 }
 
-// dealClass shares out a class's room: first to the asks, then to all that is unrenewed if that fits, and then half of the rest
-// in equal parts, so that it seldom has to change. What one edge is to give up goes to another only once the first has said that it has.
-func (p *Precedence) dealClass(rank int, room unit.Kbps, set func(edge int, level unit.Kbps)) {
+// dealClass shares out a class's room: first to the asks, then to what else is unrenewed, and then half of the rest in equal parts.
+// That rest has at least the margin unless all fits, so that a turn seldom has to change. What one edge is to give up goes to another only once the first has said that it has.
+func (p *Precedence) dealClass(rank int, room, margin unit.Kbps, set func(edge int, level unit.Kbps)) {
 	asked, left := make([]unit.Kbps, len(p.Returners)), room
 	var unasked, claimed unit.Kbps
 	for edge, r := range p.Returners {
@@ -177,11 +181,13 @@ func (p *Precedence) dealClass(rank int, room unit.Kbps, set func(edge int, leve
 		unasked += max(r.OfClass(rank)-asked[edge], 0)
 		claimed += min(r.headroom(r.highest, rank), room)
 	}
-	if unasked <= left {
-		left -= unasked
-		for edge, r := range p.Returners {
-			asked[edge] = max(asked[edge], r.OfClass(rank))
-		}
+	ahead := unasked
+	if unasked > left {
+		ahead = max(left-2*margin, 0) // Half of the rest is dealt too.
+	}
+	for edge, r := range p.Returners {
+		more := partOf(ahead, max(r.OfClass(rank)-asked[edge], 0), unasked)
+		asked[edge], left = asked[edge]+more, left-more
 	}
 	part := left / unit.Kbps(len(p.Returners))
 	for edge, r := range p.Returners {
@@ -206,11 +212,23 @@ func (p *Precedence) dealClass(rank int, room unit.Kbps, set func(edge int, leve
 // loanable is the free capacity that edges may hold for restored reservations that have not asked, so that those renew at their
 // first try. It is slack like any other, and is recalled as the link fills.
 func (a *Allocator) loanable() unit.Kbps {
-	spare := a.link.free - a.needs
-	if a.link.sharers > 1 && !fitsWhole(a.unrenewed, spare, a.link.capacity) {
-		spare -= kbps(neverLent * float64(a.link.capacity))
+	return min(max(a.link.free-a.needs-a.Margin(), 0)+a.link.lendable, a.unrenewed)
+}
+
+// MayLend says how much of what the Books call fenced is only kept for the restored use of important classes, and so may be lent for it.
+func (a *Allocator) MayLend(amount unit.Kbps) { a.link.lendable = amount }
+
+// Margin is the free capacity that is never lent, since the link's edges need it as slack for their usual requests.
+func (a *Allocator) Margin() unit.Kbps {
+	if a.link.sharers == 1 {
+		return 0
 	}
-	return min(max(spare, 0), a.unrenewed)
+	return min(kbps(fullEnds*float64(a.link.capacity)), leftToOthers*a.comfort)
+}
+
+// partOf divides an amount in proportion.
+func partOf(amount, part, whole unit.Kbps) unit.Kbps {
+	return kbps(float64(part) * (float64(amount) / float64(max(whole, 1))))
 }
 
 // fitsWhole reports whether restored use could all renew, and leave the edges as much slack as they have at the promised fill.
@@ -218,18 +236,23 @@ func fitsWhole(unrenewed, free, capacity unit.Kbps) bool {
 	return unrenewed+kbps(fullEnds*float64(capacity)) <= free
 }
 
+// underratesRoom reports whether the edge would keep far more of its new reservations out than its restored ones call for.
+func (s *edgeState) underratesRoom(now Advice) bool {
+	return s.unrenewed > 0 && now.TooLarge-s.unrenewed > max(s.told.TooLarge-s.unrenewed, 0)*5/4+kbps(s.demand.mean)
+}
+
 // loanTo is an edge's part of that.
 func (a *Allocator) loanTo(s *edgeState) unit.Kbps {
 	if s.unrenewed == 0 {
 		return 0
 	}
-	return kbps(float64(s.unrenewed) * (float64(a.loanable()) / float64(max(a.unrenewed, 1))))
+	return partOf(a.loanable(), s.unrenewed, a.unrenewed)
 }
 
 // lend raises an edge's band by its loan.
 func (a *Allocator) lend(s *edgeState, advice *Advice) {
 	if loan := a.loanTo(s); loan > 0 {
-		raised := min(advice.Keep+loan, max(a.link.free-s.need, advice.Keep))
+		raised := min(advice.Keep+loan, max(a.link.free+a.link.lendable-s.need, advice.Keep))
 		advice.Low, advice.High = min(advice.Low+loan, raised), advice.High+raised-advice.Keep
 		advice.Keep = raised
 	}

@@ -8,7 +8,6 @@ import "time"
 // Shares of a link's capacity that are free.
 const (
 	roomy          = 0.3
-	neverLent      = 0.2 // If restored use does not fit whole, so much is left to the other edges before any is lent for it.
 	farFromPromise = 0.07
 	nearPromise    = 0.06
 	promised       = 0.05  // With more than this free, a reject is a false one.
@@ -51,6 +50,9 @@ const (
 	mostCredit      = 6    // rejections for lack of slack may be set against later shedding
 	pleaGap         = 4    // times RetryAfter, between an edge's asks that may be refused
 )
+
+// A loan for restored use leaves a link's edges so many times the slack that they have on a full link. With once that, their false rejects rise.
+const leftToOthers = 3
 
 // The slack of a shared link whose edges have untrusted disks.
 const (

@@ -24,7 +24,7 @@ func (l *leader) bounds(t *allocation, s *session, line *wire.ReportLine, quota 
 		l.site.Pacer.Spend(work.Cost(len(edge.Paths)) * 2 * work.Lookup)
 		s.spendable, s.spendableIn = l.plan.Spendable(s.node, l.name.Steward), l.plan.Rank()
 	}
-	b := policy.Bounds{Overdrawn: line.Used > quota, Unrenewed: line.Restored.Total()}
+	b := policy.Bounds{Overdrawn: line.Used > quota, Unrenewed: line.Restored.InTurn()}
 	if most := s.spendable[t.link.Of]; most > 0 {
 		b.Spendable = most + min(max(line.Standby, 0), quota) // The policy takes a standby for use.
 	}

@@ -24,7 +24,7 @@ type turns struct {
 	kept     bool      // Some edge has said that it has any, and the plan has classes to put in order.
 	rollAt   unit.Mono // Every edge was then asked whether it has any.
 	dueAt    unit.Mono
-	withheld unit.Kbps // So much of the link is to be dealt to nobody for now.
+	withheld unit.Kbps // So much of the link is kept for important classes.
 }
 
 // hearRestored takes that part of an edge's latest line.
@@ -64,6 +64,7 @@ func (l *leader) keepTurns(now unit.Mono, t *allocation, books policy.Books) uni
 		return t.turns.dueAt
 	}
 	t.turns.dueAt, t.turns.withheld = now.Add(time.Duration(t.sharers)*turnsGapPerEdge), 0
+	t.allocator.MayLend(0)
 	p := policy.NewPrecedence(max(len(l.plan.Classes), 1))
 	var returners []*holder
 	for _, node := range l.plan.Sharers(t.link.ID) {
@@ -82,14 +83,16 @@ func (l *leader) keepTurns(now unit.Mono, t *allocation, books policy.Books) uni
 		return unit.Never
 	}
 	free := t.allocator.Free(books)
-	p.Deal(free, books.Capacity)
+	p.Deal(free, t.allocator.Margin(), books.Capacity)
 	for _, h := range returners {
 		if h.returner.Changed {
 			l.mention(h, true)
 		}
 	}
 	if t.sharers > 1 {
-		t.turns.withheld = p.Withheld(free, books.Capacity)
+		kept, lendable := p.Withheld(free, books.Capacity)
+		t.turns.withheld = kept
+		t.allocator.MayLend(lendable)
 	}
 	return unit.Never
 }
