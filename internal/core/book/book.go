@@ -72,6 +72,7 @@ type Entry struct {
 	Asked     uint64        // A hash of the last Modify, if the edge needs one to know a repeat of it.
 	Hold      Hold
 	Stranded  bool  // The edge has recorded that it lies on a link that is down.
+	Covered   bool  // Only an entry that is on its way to or from a record has this. See Book.Covered.
 	GroupLen  uint8 // See Split.
 	OwnerLen  uint8
 	TenantLen uint8
@@ -357,8 +358,7 @@ func (b *Book) Scan(cursor uint64, most int, visit func(k Key, text []byte, e En
 // Restate is Scan for a visit that logs each entry and leaves the book as it is.
 func (b *Book) Restate(cursor uint64, most int, visit func(text []byte, e Entry)) (next uint64) {
 	return b.scan(cursor, most, func(slot uint32) {
-		s := b.slots.At(slot)
-		visit(b.textOf(s), b.entry(s))
+		visit(b.textOf(b.slots.At(slot)), b.recorded(slot))
 		b.state(slot)
 	})
 }

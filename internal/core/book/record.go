@@ -28,6 +28,7 @@ const (
 	flagAsked    // Then comes a varint. Before feature version 7 it had 16 bits.
 	flagTenant   // Then comes the length of the tenant. Feature version 6 added it.
 	flagHeld     // Then come two words. Feature version 7 added it.
+	flagCovered  // Feature version 8 added it.
 	allFlags     = 1<<iota - 1
 )
 
@@ -47,6 +48,7 @@ type Event struct {
 	Kind        call.EventKind
 	Renewal     bool      // It changes nothing but the expiry.
 	Unconfirmed bool      // The entry reads so. Feature version 7 added it.
+	Covers      bool      // It confirms the entry. A record says that in the entry, and not here.
 	Note        call.Note // Feature version 8 added it.
 	Until       unit.Time // If the event ends the entry, its id stays dead until then.
 
@@ -154,6 +156,9 @@ func (e *Entry) flags() (flags uint64) {
 	}
 	if e.Hold != (Hold{}) {
 		flags |= flagHeld
+	}
+	if e.Covered {
+		flags |= flagCovered
 	}
 	return flags
 }
@@ -305,7 +310,7 @@ func (d *decoder) record(c *record) bool {
 
 func (d *decoder) entry(c *record) {
 	flags := d.varint()
-	e, idLen := Entry{Stranded: flags&flagStranded != 0}, d.byte()
+	e, idLen := Entry{Stranded: flags&flagStranded != 0, Covered: flags&flagCovered != 0}, d.byte()
 	if flags&flagLabelled != 0 {
 		e.GroupLen, e.OwnerLen = d.byte(), d.byte()
 	}

@@ -17,8 +17,7 @@ func (b *Book) RestateKey(k Key, live func(text []byte, e Entry), dead func(k Ke
 	case r.dead():
 		dead(k, b.dead.at(r.number()).until)
 	default:
-		s := b.slots.At(r.number())
-		live(b.textOf(s), b.entry(s))
+		live(b.textOf(b.slots.At(r.number())), b.recorded(r.number()))
 		b.state(r.number())
 	}
 }

@@ -96,10 +96,10 @@ func openEdge(s *site, p *plan.Plan, out *start.Outcome) (*Edge, work.Job) {
 	if out.KeptReleases {
 		e.records.NoteReleasesKept()
 	}
-	if out.Kind == view.Broke {
+	if out.Kind == view.Broke || e.state.Breaks.Apart {
 		e.quota.CountApart()
 	}
-	if out.Kind == view.Broke || e.state.Breaks.InDoubt {
+	if e.quota.CountsApart() || e.state.Breaks.InDoubt {
 		charging = work.InOrder(charging, desk.TrackCover())
 	}
 	return e, work.InOrder(watching, charging, e.records.RememberLastEnds(p), e.records.RememberLastRevisions(), e.records.RememberRunsRevisions())

@@ -22,10 +22,10 @@ func (c *cluster) openSessions(path string, count int, edits ...func(*call.Reque
 	return held
 }
 
-// renewSome asks for each until its quota has had the time to come, and returns those that were renewed.
+// renewSome asks once for each, and returns those that were renewed.
 func (c *cluster) renewSome(held []call.Reservation) (renewed []call.Reservation) {
 	for _, r := range held {
-		if c.insist(extending(r)) {
+		if c.ask(0, extending(r)).Outcome == call.OK {
 			renewed = append(renewed, r)
 		}
 	}
@@ -107,7 +107,8 @@ func TestAFencedEdgeHoldsNoMoreOfALinkThanItsOtherLinksLetItRenew(t *testing.T) 
 			}
 			c.doubt()
 			room := 1000*mbps - taken - c.share(0, up).Fenced
-			c.expectRoomUsed(up, 1000*mbps-taken, len(c.renewSome(held)))
+			renewed := slices.DeleteFunc(held, func(r call.Reservation) bool { return !c.insist(extending(r)) }) // Another edge's slack comes only on request.
+			c.expectRoomUsed(up, 1000*mbps-taken, len(renewed))
 			others, _ := c.fill(1, "bare", sessionRate)
 			if idle := 2000*mbps - taken - c.share(0, mainLink).Fenced - unit.Kbps(len(others))*sessionRate; idle > room+sessionRate {
 				t.Fatalf("%d kbps are kept from another edge, for sessions of which %d can renew", idle, room)
@@ -141,15 +142,13 @@ func TestSessionsThatHaveRenewedBesideAFenceGoOnAfterARestart(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSessionsThatHaveYetToRenewBesideAFenceCannotAfterARestart(t *testing.T) {
+func TestSessionsThatHaveYetToRenewBesideAFenceCanAfterARestart(t *testing.T) {
 	c := newCluster(t, network{})
 	held := c.openSessions("bare", 60)
 	c.doubt()
 	c.reboot()
 	c.Run(time.Second)
-	if renewed := c.renewSome(held); len(renewed) > 0 {
-		t.Fatalf("%d renew, so this is no longer a known issue", len(renewed))
-	}
+	c.expectRoomUsed(mainLink, 1000*mbps, len(c.renewSome(held)))
 }
 
 // The fence's amount is then in use by what was really live, and the edge cannot tell which that is.

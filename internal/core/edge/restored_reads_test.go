@@ -2,6 +2,7 @@ package edge_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,5 +24,56 @@ func TestListingsAfterABreakAgree(t *testing.T) {
 		if first, second := fmt.Sprint(both[0].Page.Reservations), fmt.Sprint(both[1].Page.Reservations); first != second {
 			t.Fatalf("seed %d lists %s and then %s", seed, first, second)
 		}
+	}
+}
+
+func (c *cluster) confirmedIDs() (ids []string) {
+	for _, r := range c.list(0, "") {
+		if !r.Unconfirmed {
+			ids = append(ids, r.ID)
+		}
+	}
+	return slices.Sorted(slices.Values(ids))
+}
+
+func TestTheLogKeepsWhatWasConfirmedSinceTheLastBreak(t *testing.T) {
+	c := newCluster(t, network{})
+	held := c.openSessions("bare", 60)
+	c.doubt()
+	c.atOnce(0, regaining(held[0]))
+	c.atOnce(0, extending(held[1]))
+	want := c.confirmedIDs()
+	if len(want) != 2 {
+		t.Fatalf("%v are confirmed", want)
+	}
+	for what, do := range map[string]func(){
+		"a reboot": c.reboot,
+		"a compaction": func() {
+			for range 100 { // A renewal's record has about 50 bytes.
+				c.Run(tick)
+				var renewals []call.Request
+				for i := range 500 {
+					renewals = append(renewals, call.Request{Op: call.Extend, ID: held[1].ID, TTL: hour + time.Duration(i)*time.Microsecond})
+				}
+				c.askAll(0, renewals...)
+			}
+			c.reboot()
+		},
+		"a new disk after a clean stop": func() {
+			c.stopCleanly()
+			c.Machines[0].Disk.Wipe()
+			c.start(0)
+			c.ready(0)
+		},
+	} {
+		do()
+		if c.Run(time.Second); !slices.Equal(c.confirmedIDs(), want) {
+			t.Fatalf("after %s, %v are confirmed, and not %v", what, c.confirmedIDs(), want)
+		}
+	}
+	c.doubt()
+	c.reboot()
+	if c.Run(time.Second); len(c.confirmedIDs()) > 0 {
+		t.Errorf("after another break, %v are confirmed", c.confirmedIDs())
 	}
 }

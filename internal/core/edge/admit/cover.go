@@ -15,7 +15,8 @@ import (
 
 // vouchesFor reports whether an answer may call a live entry confirmed.
 func (d *Desk) vouchesFor(k book.Key, entry *book.Entry, why charge.Occasion) bool {
-	return d.Clock.Trusted() && d.Confirm(k, entry, why)
+	unloggable := d.State.Breaks.Apart && !d.IsCovered(k) && d.Disk.Stalled()
+	return d.Clock.Trusted() && !unloggable && d.Confirm(k, entry, why)
 }
 
 // unconfirmable rejects a call that would leave a live entry as it is, if that is not confirmed. Any other reason would say that it holds nothing.

@@ -131,9 +131,9 @@ func (b *Books) admit(asker, k book.Key, c *Change, was *Holding, old book.Entry
 			}
 		}
 	}
-	b.Restate(k, c, was, old, book.Event{Kind: kind})
+	b.Restate(k, c, was, old, book.Event{Kind: kind, Covers: true})
 	if b.tracksCover() {
-		b.cover(k, &c.Entry)
+		b.noteCovered(k, &c.Entry)
 		b.Quota.Recounted(c.Route.Shares, c.Giver(k))
 	}
 	for _, s := range c.Route.Shares {

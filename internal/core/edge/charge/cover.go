@@ -18,11 +18,17 @@ import (
 // TrackCover begins that, and returns the job of finding those that an earlier process of the incarnation is known to have covered.
 func (b *Books) TrackCover() work.Job {
 	return work.InOrder(
-		func() bool { b.Book.Uncover(); b.Usage.BeginPart(); b.Quota.ExcuseAll(); return true },
+		func() bool { b.Usage.BeginPart(); return true },
+		work.Scanning(b.Book.Scan, func(k book.Key, text []byte, entry book.Entry) {
+			if b.Book.Covered(k) {
+				b.countCovered(text, &entry, b.Router.RouteOf(&entry), 1)
+			}
+		}),
+		func() bool { b.Quota.ExcuseAll(); return true },
 		b.History.Granted(b.State.Lineage.Head().Incarnation, func(text []byte, granted book.Entry) {
 			k := book.KeyOfEntry(text, &granted)
 			if entry, state := b.Book.Find(k); state == book.Live {
-				b.cover(k, &entry)
+				b.noteCovered(k, &entry)
 			}
 		}),
 	)
@@ -54,7 +60,7 @@ func (b *Books) IsCovered(k book.Key) bool {
 	return b.tracksCover() && b.Book.Covered(k)
 }
 
-// cover notes a live entry as covered.
+// cover notes a live entry as covered, and logs that.
 func (b *Books) cover(k book.Key, entry *book.Entry) {
 	switch on := b.Router.RouteOf(entry); {
 	case b.IsCovered(k):
@@ -63,6 +69,15 @@ func (b *Books) cover(k book.Key, entry *book.Entry) {
 		b.Router.Hold(on)
 		b.trial.try(k, standing{slices.Clone(b.Text(k)), own, true}, func() { b.cover(k, &own) })
 	default:
+		b.noteCovered(k, entry)
+		b.RecordCover(k)
+	}
+}
+
+// noteCovered is cover for an entry whose record says so already.
+func (b *Books) noteCovered(k book.Key, entry *book.Entry) {
+	if !b.Book.Covered(k) {
+		on := b.Router.RouteOf(entry)
 		b.Book.SetCovered(k)
 		b.countCovered(b.Book.Text(k), entry, on, 1)
 		b.Quota.Recounted(on.Shares, new(b.HoldingOf(b.Book.Text(k), entry)).Giver(k))

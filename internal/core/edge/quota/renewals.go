@@ -124,13 +124,13 @@ func (q *Accounts) Ask(g Giver, lacks []Lack) {
 }
 
 // OutOfTurn reports whether a class would add to the covered use from room that more important ones have yet to take.
-// Until finish-upgrade no steward follows the classes, and an edge can only keep its quota for its own.
+// Until finish-upgrade no steward follows the classes, and an edge can only keep its quota for its own. So it is after a restart, until the steward answers.
 func (q *Accounts) OutOfTurn(s *Share, more unit.Kbps, rank int) bool {
 	if more <= 0 {
 		return false
 	}
 	ahead := min(q.uncovered(s, rank), s.excused)
-	if q.plan.Allows(plan.GrowthFeatures) {
+	if q.plan.Allows(plan.GrowthFeatures) && s.gauge.Advises() {
 		return !s.renewals.allows(rank, q.Covered(s)+ahead+more)
 	}
 	return ahead > 0 && !q.CoversPart(s, ahead+more)

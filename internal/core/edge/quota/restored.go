@@ -14,9 +14,18 @@ import (
 // then called covered. Until then it is excused: it takes no quota, and the policy does not see it as use. That needs two things: the process
 // must know all that has been covered, and no fence may have become quota. Otherwise use counts whole. See journal/renewing-in-part.md.
 
-// CountApart is for the process in which the edge has broken, before its first answer. An order to end a fence may have outlasted the break.
+// CountApart is for a process that knows all that has been covered, before its first answer: the one in which the edge has broken,
+// or a later one whose log says so. An order to end a fence may have outlasted the break.
 func (q *Accounts) CountApart() {
 	q.apart = !slices.ContainsFunc(q.state.Stewards, func(d record.Dealings) bool { return d.Ending.Fences != nil })
+	q.logApart(q.apart && q.plan.Allows(plan.GrowthFeatures))
+}
+
+func (q *Accounts) logApart(apart bool) {
+	if b := &q.state.Breaks; b.Apart != apart {
+		b.Apart = apart
+		q.save()
+	}
 }
 
 // CountsApart reports whether only the covered use needs quota.
@@ -26,6 +35,7 @@ func (q *Accounts) CountsApart() bool { return q.apart }
 func (q *Accounts) CountWhole() {
 	if q.apart {
 		q.apart = false
+		q.logApart(false)
 		q.ExcuseAll()
 	}
 }

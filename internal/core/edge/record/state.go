@@ -41,6 +41,8 @@ type Breaks struct {
 	Attested  unit.Time    `pb:"4"` // An operator has ended every fence of the gaps that end by then.
 
 	Listed []unit.LinkID `pb:"5"` // A listing has shown reservations as unconfirmed for want of these links and limits.
+
+	Apart bool `pb:"6" since:"8"` // The log marks every reservation that this incarnation has confirmed, and only those need quota.
 }
 
 // Dealings is what must be remembered of one steward, through all of its generations.

@@ -388,7 +388,8 @@ func (m *Machine) beginIncarnation() unit.IncarnationID {
 	gap.To = name.Began()
 
 	b := &log.Breaks
-	b.Gaps, b.InDoubt = b.Gaps.Add(gap), true
+	b.Gaps, b.InDoubt, b.Apart = b.Gaps.Add(gap), true, false
+	m.out.Log.Book.Uncover()
 	if refuted.PutBack {
 		b.PutBackAt = gap.To
 	}

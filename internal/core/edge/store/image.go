@@ -86,7 +86,9 @@ func (m *Image) replayPut(k book.Key, text []byte, e book.Entry, n *routes.Noted
 		m.replayRevision(k, old.Revised())
 	}
 	m.noted.Leave(old, state)
-	m.Book.PutBytes(k, text, e)
+	if m.Book.PutBytes(k, text, e); e.Covered {
+		m.Book.SetCovered(k)
+	}
 }
 
 // Put implements book.Reader.
@@ -118,6 +120,7 @@ func (m *Image) Event(k book.Key, text []byte, e book.Entry, v book.Event) error
 	default:
 		m.replayPut(k, text, e, n)
 	}
+	e.Covered = false
 	m.History.Add(v, m.now, text, &e, n.Names)
 	return nil
 }
@@ -191,10 +194,13 @@ func decoding[T any](body []byte, take func(T)) error {
 }
 
 func (m *Image) replayState(body []byte) error {
-	run := m.State.Lineage.Head().Run
+	was := m.State.Lineage.Head()
 	err := codec.Unmarshal(body, m.State)
-	if m.State.Lineage.Head().Run != run {
+	if m.State.Lineage.Head().Run != was.Run {
 		m.Refuted, m.InPlace, m.Marked = record.Refutation{}, false, false
+	}
+	if m.State.Lineage.Head().Incarnation != was.Incarnation {
+		m.Book.Uncover()
 	}
 	return err
 }

@@ -9,6 +9,7 @@ import (
 // This file restates an image into its log, for a compaction.
 
 func (rec *Store) RestateEntry(text []byte, entry book.Entry) {
+	entry.Covered = entry.Covered && rec.State.Breaks.Apart
 	rec.enc.Put(text, entry, rec.spendOn(rec.Routes.ByNumber[entry.Route].Names))
 }
 

@@ -57,9 +57,19 @@ func (rec *Store) RecordEvent(k book.Key, v book.Event, text []byte, entry book.
 	if v.Ends() && rec.Book.Stated(k) {
 		rec.enc.EndEvent(now, k, v)
 	} else {
-		rec.enc.Event(now, text, entry, rec.spendOn(r), v)
+		logged := entry
+		logged.Covered = rec.State.Breaks.Apart && !v.Ends() && (v.Covers || rec.Book.Covered(k))
+		rec.enc.Event(now, text, logged, rec.spendOn(r), v)
 	}
 	rec.History.Add(v, now, text, &entry, r)
+}
+
+// RecordCover logs that a live entry has been covered with no event.
+func (rec *Store) RecordCover(k book.Key) {
+	if rec.State.Breaks.Apart {
+		rec.pacer.Spend(work.Change / 2)
+		rec.Book.RestateKey(k, rec.RestateEntry, rec.enc.End)
+	}
 }
 
 // Overfull reports whether the next frame is long enough.

@@ -13,8 +13,8 @@ import (
 // After a break an account may be overdrawn, and the fence would hide that from the invariant in cover.go.
 // So an answer that confirms a reservation is also held to the quota alone: all that its incarnation has
 // live and has ever confirmed must fit on each of the reservation's links and class limits, within the horizon.
-// Only the process that broke knows all that has been confirmed. In a later one the rest must fit too, unless the answer
-// is about a reservation that the incarnation may have granted before.
+// Before feature version 8, only the process that broke knows all that has been confirmed. In a later one the rest must then fit too,
+// unless the answer is about a reservation that the incarnation may have granted before.
 
 // need is what an answer says that a process's quota on one link covers.
 type need struct {
@@ -40,7 +40,7 @@ func (c *Checker) checkConfirmed(o *op, r *reservation) {
 		if met() {
 			continue
 		}
-		n.use, r.in.mayUse[l] = c.use(r.in, l, o.order, o.process.broke() || r.mayBeGrantedBefore(o))
+		n.use, r.in.mayUse[l] = c.use(r.in, l, o.order, r.in.marks || o.process.broke() || r.mayBeGrantedBefore(o))
 		if !met() {
 			o.process.needs = append(o.process.needs, n)
 		}

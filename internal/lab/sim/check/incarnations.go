@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -26,6 +27,7 @@ type incarnation struct {
 	began  unit.Time
 
 	broke     bool
+	marks     bool // It began at a feature version whose log marks what has been confirmed.
 	lostPower bool         // Nothing else spoke against its disk.
 	parent    *incarnation // It took a log of this one, or nil if it took an empty log.
 	from      unit.Mark    // That log ended here.
@@ -81,6 +83,7 @@ func (c *Checker) follow(p *process) {
 func (c *Checker) begin(p *process) *incarnation {
 	e, in := p.edge, newIncarnation(p.edge)
 	in.name, in.began, in.broke = p.view.Written.Incarnation, c.world.Time(), p.broke()
+	in.marks = c.plan.Allows(plan.GrowthFeatures)
 	if in.broke {
 		c.checkBreak(p)
 		in.lostPower = strings.HasSuffix(p.view.Start, "the disk is not trusted")

@@ -122,7 +122,9 @@ func TestANeighbourGetsTheRoomThatNothingAsksToRenew(t *testing.T) {
 		"that fits whole":       {30, 0, "tv", false},
 		"that fits in part":     {55, 0, "tv", false},
 		"of the first class":    {30, 0, "emergency", false},
-		"after a restart":       {18, 60, "tv", true}, // It fits whole, but too closely to be lent.
+		"after a restart":       {17, 60, "tv", true},
+		"and with a whole loan": {30, 0, "tv", true},
+		"or a part of one":      {55, 0, "tv", true},
 		"on a nearly free link": {15, 0, "tv", false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -174,4 +176,83 @@ func TestAnEdgeThatHasNotAnsweredSinceAnotherCameBackIsDealtNothing(t *testing.T
 			s.fatalf("the dark edge's quota has grown from %d to %d kbps", before, quota())
 		}
 	})
+}
+
+// hold has an edge reserve so many percent of the core for half an hour, and returns the ids.
+func (s *stage) hold(edge unit.NodeID, percent int, class string, rate unit.Kbps) (ids []string) {
+	for range unit.Kbps(percent) * viewerRate / rate {
+		r := s.request("out", rate, time.Hour/2)
+		r.Class = class
+		s.obtain(time.Second, "an admit", edge, r)
+		ids = append(ids, r.ID)
+	}
+	return ids
+}
+
+func TestWhatWasReadAfterABreakKeepsItsQuotaThroughARestart(t *testing.T) {
+	scriptOn(t, untrustedRanks(plan.Whole), 2, func(s *stage) {
+		ids := s.hold(0, 30, "tv", viewerRate)
+		s.Machines[0].PowerOff()
+		s.Start(0)
+		s.Run(5 * time.Second)
+		for _, id := range ids[:20] {
+			s.ask(0, call.Request{Op: call.Get, ID: id})
+		}
+		s.Machines[0].Kill()
+		s.Start(0)
+		s.Run(5 * time.Second)
+		s.hold(1, int((capacity-s.Books(core).Fenced)/viewerRate)-26, "tv", viewerRate) // The room of the unread ones is free, but for a few.
+		var renewed []string
+		for range 3 {
+			for _, id := range slices.Backward(ids) {
+				if s.ask(0, call.Request{Op: call.Extend, ID: id, TTL: time.Hour}).Outcome == call.OK && !slices.Contains(renewed, id) {
+					renewed = append(renewed, id)
+				}
+			}
+			s.Run(time.Second)
+		}
+		if len(renewed) < 25 || slices.ContainsFunc(ids[:20], func(id string) bool { return !slices.Contains(renewed, id) }) {
+			s.fatalf("of %v, of which the first 20 were read, these renew: %v", ids, renewed)
+		}
+	})
+}
+
+// Only the slack that a neighbour needs for its own requests is not there at once.
+func TestCallersThatAllRenewOnceAfterABreakFindTheirQuota(t *testing.T) {
+	const rate, margin = 2 * callRate, capacity / 100
+	const viewers, neighbour, callers = 0, 1, 3
+	for name, o := range map[string]struct{ tv, calls, beside int }{
+		"with room for all": {10, 0, 70}, "with little to spare": {18, 0, 60}, "with room for a part": {55, 0, 0},
+		"with room for few": {75, 0, 0}, "with calls on another edge": {50, 5, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, untrustedRanks(plan.Whole), 2, func(s *stage) {
+				s.hold(neighbour, o.beside, "tv", rate)
+				tv, calls := s.hold(viewers, o.tv, "tv", rate), s.hold(callers, o.calls, "emergency", rate)
+				s.Run(time.Minute)
+				for _, edge := range []unit.NodeID{viewers, callers} {
+					s.Machines[edge].PowerOff()
+					s.Start(edge)
+				}
+				s.Run(5 * time.Second)
+				renewAll := func(edge unit.NodeID, ids []string) *unit.Kbps {
+					renewed := new(unit.Kbps)
+					for _, id := range ids {
+						s.Ask(edge, call.Request{Op: call.Extend, ID: id, TTL: time.Hour}, func(a *call.Answer) {
+							if a.Outcome == call.OK {
+								*renewed += rate
+							}
+						})
+					}
+					return renewed
+				}
+				ofTV, ofCalls := renewAll(viewers, tv), renewAll(callers, calls)
+				s.Run(time.Second)
+				room := capacity - s.Books(core).Fenced - unit.Kbps(o.beside)*viewerRate
+				if *ofCalls < unit.Kbps(o.calls)*viewerRate || *ofTV < min(room-*ofCalls-margin, unit.Kbps(o.tv)*viewerRate) {
+					s.fatalf("%d kbps of viewers and %d of calls renew at their first try, in a room of %d", *ofTV, *ofCalls, room)
+				}
+			})
+		})
+	}
 }
