@@ -27,7 +27,7 @@ type incarnation struct {
 	began  unit.Time
 
 	broke     bool
-	marks     bool // It began at a feature version whose log marks what has been confirmed.
+	marks     bool         // It began at a feature version whose log marks what has been confirmed.
 	lostPower bool         // Nothing else spoke against its disk.
 	parent    *incarnation // It took a log of this one, or nil if it took an empty log.
 	from      unit.Mark    // That log ended here.
