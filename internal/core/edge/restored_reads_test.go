@@ -77,3 +77,19 @@ func TestTheLogKeepsWhatWasConfirmedSinceTheLastBreak(t *testing.T) {
 		t.Errorf("after another break, %v are confirmed", c.confirmedIDs())
 	}
 }
+
+func TestViewersThatAllRenewAtOnceLeaveTheEdgesQuotaForItsCalls(t *testing.T) {
+	c := newCluster(t, network{classes: "[{id: call}, {id: tv}]"})
+	held := slices.Concat(c.openSessions("bare", 25, inClass("tv")), c.openSessions("bare", 5, inClass("call")))
+	c.doubt()
+	c.release(1, c.must(1, c.reserve("bare", 300*mbps))) // This recalls a part of the loan.
+	var renewals []call.Request
+	for _, r := range held {
+		renewals = append(renewals, extending(r))
+	}
+	for _, a := range c.askAll(0, renewals...)[25:] {
+		if a.Outcome != call.OK {
+			t.Fatalf("a call is answered %+v on %+v", a, c.share(0, mainLink))
+		}
+	}
+}

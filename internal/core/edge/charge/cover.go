@@ -137,7 +137,8 @@ func (b *Books) Overdraws(k book.Key, s *quota.Share, is, was *Holding) bool {
 
 func (b *Books) fitsApart(k book.Key, s *quota.Share, is, was *Holding) bool {
 	more, moreCovered := is.More(s, was), b.moreCovered(k, s, is, was)
-	if more > 0 && b.Quota.Displaces(s, more, is.Route.Rank) || b.Quota.OutOfTurn(s, moreCovered, is.Route.Rank) {
+	if more > 0 && b.Quota.Displaces(s, more, is.Route.Rank) || b.Quota.OutOfTurn(s, moreCovered, is.Route.Rank) ||
+		b.Quota.TakesFromOwn(s, moreCovered-max(more, 0), is.Route.Rank) {
 		return false
 	}
 	fromSlack := b.trial == nil || !b.trial.Quota.FoundShort(s) // What a batch frees there is no slack.

@@ -124,16 +124,21 @@ func (q *Accounts) Ask(g Giver, lacks []Lack) {
 }
 
 // OutOfTurn reports whether a class would add to the covered use from room that more important ones have yet to take.
-// Until finish-upgrade no steward follows the classes, and an edge can only keep its quota for its own. So it is after a restart, until the steward answers.
+// Until finish-upgrade no steward follows the classes, and an edge can only keep its quota for its own.
 func (q *Accounts) OutOfTurn(s *Share, more unit.Kbps, rank int) bool {
 	if more <= 0 {
 		return false
 	}
-	ahead := min(q.uncovered(s, rank), s.excused)
-	if q.plan.Allows(plan.GrowthFeatures) && s.gauge.Advises() {
-		return !s.renewals.allows(rank, q.Covered(s)+ahead+more)
+	if q.plan.Allows(plan.GrowthFeatures) {
+		return !s.renewals.allows(rank, q.Covered(s)+min(q.uncovered(s, rank), s.excused)+more)
 	}
-	return ahead > 0 && !q.CoversPart(s, ahead+more)
+	return q.TakesFromOwn(s, more, rank)
+}
+
+// TakesFromOwn reports whether a class would add to the covered use from quota that the edge's own more important ones have yet to take.
+func (q *Accounts) TakesFromOwn(s *Share, more unit.Kbps, rank int) bool {
+	ahead := min(q.uncovered(s, rank), s.excused)
+	return more > 0 && ahead > 0 && !q.CoversPart(s, ahead+more)
 }
 
 // Displaces reports whether new use would take room that the edge's restored reservations need, of its own class or a more important one.
@@ -195,6 +200,13 @@ func (q *Accounts) restored(s *Share) *policy.Restored {
 	}
 	if is.Least = s.used - covered; q.apart && r.anyAsks() { // Otherwise less than all would confirm nothing.
 		is.Least = r.least()
+	}
+	for rank := range classes {
+		if is.Asked[rank] > 0 && !q.OutOfTurn(s, is.Least, rank) { // It renews only from what the classes before it leave of the quota.
+			for before := range rank {
+				is.Asked[before] = is.OfClass(before)
+			}
+		}
 	}
 	// With no fence, nothing takes its room twice. Until finish-upgrade, no steward would lend quota ahead of the asks.
 	if s.account.unfenced() || !q.plan.Allows(plan.GrowthFeatures) || s.short() && r.anyAsks() {
