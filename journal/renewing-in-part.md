@@ -8,7 +8,7 @@ What a break restores is in use, if at all, only under a fence. It needs new quo
 | --- | --- | --- |
 | In the process that broke, before any `fence end` | The covered use. A read that does not say `unconfirmed` covers too. | |
 | After an order to end a fence | All use. The fence's amount becomes quota, and restored traffic is using it. | `NO_WHOLE_AFTER_ORDER` overbooks. |
-| In a later process | All use. No log has the reads and repeats that covered. | `NO_WHOLE_AFTER_RESTART` overbooks. |
+| In a later process, before feature version 8 | All use. No log has the reads and repeats that covered. [From then on the log has them](room-after-a-break.md#a-restart). | `NO_WHOLE_AFTER_RESTART` overbooks. |
 
 In the last two cases a reservation that is known to be covered still carries on: on its links, in its group, at no higher rate. `NO_SAME_GROUP` shows why it may not leave a group.
 A later process knows those that were admitted or renewed since the break, as far as it has their events in memory.

@@ -27,7 +27,8 @@ The test of that replay wanted an admit before the run ended. It now wants every
 | Loan | Result |
 | --- | --- |
 | Whatever leaves 20% of the link free | The first design. The audit demands that a reservation is confirmed wherever the fence and all use fit in 95% of the link, and between 80% and 95% this does not. That was found by reading the audit. |
-| All, if that leaves 4.5% free, and otherwise whatever leaves 20% | Chosen. The audit's rule stands as it was. |
+| All, if that leaves 4.5% free, and otherwise whatever leaves 20% | The second design. It [ended the sessions of callers that renew only once](#callers-that-renew-only-once). |
+| All but the slack that the link's edges need | Chosen. The audit's rule stands as it was. |
 
 A link's only sharer is lent all that is free, since nobody else could use it.
 
@@ -36,7 +37,57 @@ A link's only sharer is lent all that is free, since nobody else could use it.
 A read that does not say `unconfirmed` vouches for the reservation, so it covers it for good. It does so only while the loan is whole. A listing then turns the loan into use, and neighbours that grow later cannot have that room.
 Not covering on a read would show every restored reservation as unconfirmed until the fence ends. This is left as a known issue.
 
-A process that restarts keeps its loan too, since it does not know which reads the last one answered. It asks for more only once a request needs it.
+A model tester looked for a way out, and found none. A lost tail may have given the reservation's room to another, so a caller that reads it as confirmed and goes on using it needs new quota.
+
+Chaos seed 301466 showed two listings of one moment that disagreed. A read took its class's turn, and so changed the answer for the next reservation. A read now asks only whether all of a share's use has quota and is in turn, which no read can change. A steward deals no turns while all fits whole.
+
+### A restart
+
+A process that restarted did not know which reads the last one had answered. So it kept its whole loan, which was 30% of a link in one test, and could renew nothing more until all fitted.
+
+| Option | Result |
+| --- | --- |
+| Log one bit, which says that something restored has been confirmed | One renewal brings the fault back. Rejected on paper. |
+| Log a bound on each link's covered use | The loan could go back, but the next request would need quota for all again. Rejected on paper. |
+| Mark each covered reservation in its own record | Chosen. |
+
+The mark is a flag, which costs at most one byte in a record that is written anyway. A read or a repeat that covers a reservation restates it once, and its answer waits for that sync. While the disk is stalled, such a read says `unconfirmed`. A break clears every mark.
+`Breaks.Apart` says that the marks are complete. It is set at a break under feature version 8, and cleared with the order to end a fence, or once all use fits. A later process then knows all that the first did, so `restored.pml` covers it with no restart at all.
+The simulator's checker still holds every answer to all that the incarnation has ever confirmed, in any process. It demands that the rest fits too only if the break came before version 8.
+
+## Callers that renew only once
+
+A program written to the manual of 0.8.0 may send one `Extend` shortly before the expiry. The first design made the tests of renewing in part repeat their renewals, which hid a loss. A model tester measured it, with one batch of renewals 8 s after a break.
+
+| The link | Renewed in 0.8.0 | With 20% never lent | Now |
+| --- | --- | --- | --- |
+| 55% full, all of it the broken edge's | 161 of 275 | 30 | 162 |
+| 18% its own, beside 60% of others | 90 of 90 | 4 | 85 |
+| 15% its own, beside 70% of others | 69 of 75 | 5 | 56 |
+| Three edges of 17% each break | 175 of 255 | 168 | 213 |
+| On real processes, 18% beside 60%: TV | 152 of 160 | 18 | 160 |
+| The same run: calls | 20 of 20 | 0 | 20 |
+
+There were five causes.
+
+1. A fifth of the link was never lent.
+2. A loan was not topped up when room came later. The edge now stays in the allocator's queue, and is told when the room has grown by a quarter.
+3. A class got only half of its room ahead of its asks, and loans were shared with no regard to turns.
+4. The 5% that is kept for important classes lay in the pool, so those were the ones that always needed a second try. It is now lent to them, unless a dark edge may need it.
+5. A turn can be ahead of the quota that has come, and an edge's viewers then took its calls' part. An edge again keeps its quota for its own more important classes.
+
+How much to leave to the other edges is a real trade. An edge's **comfort** is the slack that it has on a full link. The false rejects are those of `faults --edges 48`, seed 0, where 0.8.0 has 4,033 a million.
+
+| Left to them | Renewed of the 75 | False rejects a million | Messages to rebalance, for each request |
+| --- | --- | --- | --- |
+| 20% of the link | 5 | 3,261 | 0.174 |
+| 4.5% | 48 | 3,261 | 0.175 |
+| Three times their comfort, up to 4.5% (chosen) | 56 | 3,261 | 0.202 |
+| Their comfort | 64 | 3,803 | 0.289 |
+
+An edge that has long had no request has no comfort. So on a link whose free room is all lent, its first request needs a second try. Leaving each such edge one request lost 4 of 22 sessions in the small tests.
+A larger loan also makes a larger fence if the edge breaks again, as 0.8.0's quota did.
+Holding the renewal at the edge until its quota has come would lose nothing, but no answer may wait for the network unless its caller asks.
 
 ## Classes across edges
 
@@ -108,3 +159,6 @@ An untrusted edge that is cut off at such a fill also has less slack to admit fr
 
 Some chaos trials end with a **comeback**: two edges with different classes lose power and return in turn, or one restores what nobody renews. The audit has the trial `comebacks`, which finds both faults in 0.8.0.
 With an edge that wants all that it has restored, 15 of 600 chaos seeds fail. With a steward that keeps no turns, 9 of 600 do.
+
+The model tester also broke three edges with three classes and groups, in any order, on 12 seeds each: with limits, listings, a leader that is killed, kills, a clean stop and a late return. No class lapsed while a lesser one renewed.
+That order does not hold through a second break, whose fence takes room that was kept, nor after `fence end`, which gives an edge its own fence whatever its classes. Nothing was overbooked in either.

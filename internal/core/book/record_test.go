@@ -56,6 +56,7 @@ func samples() [][]byte {
 		AppendEndEvent(nil, Key{5, 6}, Event{Kind: call.Released, Until: 7}),
 		AppendPut(nil, "r7", Entry{Rate: 1, Route: 2, Expires: 3, Terms: 4, Revision: 0x0506, Asked: 7}),
 		AppendPut(nil, "r8", Entry{Rate: 1, Route: 2, Expires: 3, Terms: 4, Hold: Hold{5, 6}}),
+		AppendPut(nil, "r9", Entry{Rate: 1, Route: 2, Expires: 3, Terms: 4, Covered: true}),
 	}
 }
 
@@ -70,7 +71,8 @@ func TestRecordFormatIsStable(t *testing.T) {
 		"05050402080000000000000072360102030000000000000007000000000000000500000000000000" +
 		"0605050000000000000006000000000000000700000000000000" +
 		"0118020605000000000000077237010203000000000000000400000000000000" +
-		"014002050000000000000006000000000000007238010203000000000000000400000000000000"
+		"014002050000000000000006000000000000007238010203000000000000000400000000000000" +
+		"018001027239010203000000000000000400000000000000"
 	data := bytes.Join(samples(), nil)
 	var w rewriter
 	if err := New().Replay(data, &w); err != nil || hex.EncodeToString(data) != want || !bytes.Equal(w.out, data) {

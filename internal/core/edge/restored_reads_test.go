@@ -93,3 +93,23 @@ func TestViewersThatAllRenewAtOnceLeaveTheEdgesQuotaForItsCalls(t *testing.T) {
 		}
 	}
 }
+
+// This is expected to fail. The slack that a busy edge needs is not lent, and comes only on request.
+func TestKnownIssueABurstOfRenewalsBesideABusyNeighbourNeedsASecondTry(t *testing.T) {
+	c := newCluster(t, network{})
+	held := c.openSessions("bare", 60)
+	c.doubt()
+	for range 100 {
+		c.release(1, c.must(1, c.reserve("bare", sessionRate)))
+		c.Run(10 * tick)
+	}
+	var renewals []call.Request
+	for _, r := range held {
+		renewals = append(renewals, extending(r))
+	}
+	first := len(slices.DeleteFunc(c.askAll(0, renewals...), func(a call.Answer) bool { return a.Outcome != call.OK }))
+	all := len(slices.DeleteFunc(held, func(r call.Reservation) bool { return !c.insist(extending(r)) }))
+	if late := unit.Kbps(all-first) * sessionRate; late == 0 || late > 45*mbps+sessionRate {
+		t.Errorf("%d renew at their first try, and %d in all", first, all)
+	}
+}

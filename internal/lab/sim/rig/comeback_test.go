@@ -256,3 +256,45 @@ func TestCallersThatAllRenewOnceAfterABreakFindTheirQuota(t *testing.T) {
 		})
 	}
 }
+
+func TestThreeClassesRenewInOrderWhateverHappensDuringAComeback(t *testing.T) {
+	oneRegion := func() *topology.Topology { // So none of the three waits for another as its backup.
+		net := untrustedRanks(plan.Whole * 90 / 100)()
+		for i, region := range []string{"r0", "r0", "r0", "r1", "r2", "r1"} {
+			net.Edges[i].Region = region
+		}
+		return net
+	}
+	for name, meanwhile := range map[string]func(s *stage, back unit.NodeID){
+		"a listing": func(s *stage, back unit.NodeID) { s.ask(back, call.Request{Op: call.List}) },
+		"a restart": func(s *stage, back unit.NodeID) { s.Machines[back].Kill(); s.Start(back) },
+		"a new leader": func(s *stage, _ unit.NodeID) {
+			leader := s.leaderOf(core)
+			s.Machines[leader].Kill()
+			s.After(3*time.Second, func() { s.Start(leader) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, oneRegion, 2, func(s *stage) {
+				important := slices.Concat(s.sessions(6, "emergency", "out", viewerRate, 0, 0, 2), s.sessions(12, "calls", "out", viewerRate, 1, 1, 2))
+				tv := s.sessions(40, "tv", "out", viewerRate, 2, 2, 0)
+				for edge := range 3 {
+					s.Machines[edge].PowerOff()
+				}
+				for i, edge := range []unit.NodeID{2, 1, 0} {
+					s.Start(edge)
+					s.within(5*time.Second, "it is back", func() bool { return s.Check.Edge(edge).Ready })
+					if s.Run(time.Second); i == 0 {
+						meanwhile(s, edge)
+						s.Run(2 * time.Second)
+					}
+				}
+				s.Run(sessionTTL + time.Second)
+				s.expectCarried("the two important classes", important, 18*viewerRate)
+				if idle := capacity - s.Books(core).Fenced - s.Carried(slices.Concat(important, tv)); idle > 3*viewerRate {
+					s.fatalf("viewers have lapsed beside %d kbps of room", idle)
+				}
+			})
+		})
+	}
+}
