@@ -19,8 +19,8 @@ All uncovered use is now excused, so the policy does not see it. [The fit test](
 A renewal that lacks slack is rejected, and is remembered as an **ask** for 5 to 10 s. The edge wants the sum of its asks. A group asks once. If one link of the route has no room, only that link is asked.
 That replaces the survey of routes, which guessed how much of each link the tightest one could match. It is deleted.
 
-That has one cost. An edge that broke keeps a link's room from its own new ids for all that it has restored there, even for sessions that another link would bar. In one small replay, the edge used to admit after 1.7 s, and now admits nothing in the 77 s that are left, during which its uplink never has room beside the fence for all that is live.
-The test of that replay wanted an admit before the run ended. It now wants every refusal before the first admit to be for lack of that room, and not only those of the first minute.
+That has one cost. An edge that broke keeps a link's room from its own new ids for all that it has restored there, even for sessions that another link would bar. In one small replay, the edge used to admit after 1.7 s, and under the first loans it admitted nothing in the 77 s that were left.
+The test of that replay then gave up its demand for an admit. With the present loans the edge admits after 0.5 s, and the demand is back. Every refusal before that admit must also be for lack of room.
 
 **Asks alone were not enough.** Every first renewal would be rejected, and every restored reservation would read as `unconfirmed` for an hour, even on an almost empty link. So the steward **lends** quota for what has not asked. A loan raises the edge's band, so it is slack: it counts as free, and the usual recall takes it back.
 
@@ -39,7 +39,7 @@ Not covering on a read would show every restored reservation as unconfirmed unti
 
 A model tester looked for a way out, and found none. A lost tail may have given the reservation's room to another, so a caller that reads it as confirmed and goes on using it needs new quota.
 
-Chaos seed 301466 showed two listings of one moment that disagreed. A read took its class's turn, and so changed the answer for the next reservation. A read now asks only whether all of a share's use has quota and is in turn, which no read can change. A steward deals no turns while all fits whole.
+Chaos seed 301466 showed two listings of one moment that disagreed. A read took its class's turn, and so changed the answer for the next reservation. A read now asks only whether all of a share's use has quota and is in turn, which no read can change. A steward deals a class no turns while all of it fits.
 
 ### A restart
 

@@ -139,13 +139,13 @@ func (p *Precedence) Withheld(free, capacity unit.Kbps) (kept, lendable unit.Kbp
 
 // Deal sets the Turns, so that each class leaves the free capacity that more important ones may yet need.
 // The edges' usual requests move the free capacity by up to the margin.
-func (p *Precedence) Deal(free, margin, capacity unit.Kbps) {
+func (p *Precedence) Deal(free, margin unit.Kbps) {
 	classes := len(p.unheard)
-	all := p.before(classes) - p.unheard[classes-1] + at(p.unheard, classes-2, 0) // Nothing is kept for the last class of an edge that is unheard.
-	scarce := !fitsWhole(all, free, capacity)
 	next := make([]unit.Kbps, classes*len(p.Returners)) // By edge, and then by rank.
 	for rank := range classes {
-		if ahead := p.before(rank); scarce && ahead > 0 {
+		ahead := p.before(rank)
+		withOwn := p.before(rank+1) - p.unheard[rank] + at(p.unheard, rank-1, 0) // No class waits for its own on an edge that is unheard.
+		if ahead > 0 && withOwn+margin > free {
 			p.dealClass(rank, max(free-ahead, 0), margin, func(edge int, level unit.Kbps) { next[edge*classes+rank] = level })
 			continue
 		}

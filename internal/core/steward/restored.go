@@ -83,7 +83,7 @@ func (l *leader) keepTurns(now unit.Mono, t *allocation, books policy.Books) uni
 		return unit.Never
 	}
 	free := t.allocator.Free(books)
-	p.Deal(free, t.allocator.Margin(), books.Capacity)
+	p.Deal(free, t.allocator.Margin())
 	for _, h := range returners {
 		if h.returner.Changed {
 			l.mention(h, true)

@@ -77,7 +77,7 @@ func TestOnlyAFullUplinkKeepsAnEdgeFromAdmittingWithinTheDeadMinute(t *testing.T
 	const edge, uplink = 1, 1
 	rec, late := lateComebacks(t, func(w *workload.Workload) { w.Focus = &workload.Focus{Edge: edge, Link: uplink} }) // Its books are then sampled.
 	for _, c := range late {
-		if c.edge != edge {
+		if c.edge != edge || c.admitted == record.Never {
 			t.Fatalf("edge %d started at %v, and first admitted at %v", c.edge, c.start, c.admitted)
 		}
 		var held unit.Kbps // The edge had so much before it started, so a larger fence excuses nothing.
