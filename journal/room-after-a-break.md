@@ -53,6 +53,7 @@ A process that restarted did not know which reads the last one had answered. So 
 
 The mark is a flag, which costs at most one byte in a record that is written anyway. A read or a repeat that covers a reservation restates it once, and its answer waits for that sync. While the disk is stalled, such a read says `unconfirmed`. A break clears every mark.
 `Breaks.Apart` says that the marks are complete. It is set at a break under feature version 8, and cleared with the order to end a fence, or once all use fits. A later process then knows all that the first did, so `restored.pml` covers it with no restart at all.
+One test had relied on the kept loan: a removed link drains, so the loan went back and nothing could confirm what lay there. An edge now keeps its loan of a link that is removed or that its paths have left, which also ends a known issue of the process that broke.
 The simulator's checker still holds every answer to all that the incarnation has ever confirmed, in any process. It demands that the rest fits too only if the break came before version 8.
 
 ## Callers that renew only once

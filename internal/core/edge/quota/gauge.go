@@ -125,7 +125,7 @@ func (q *Accounts) line(now unit.Mono, s *Share) wire.ReportLine {
 
 // advise takes the soft part of a statement's line. refill is the round trip, if this answers an urgent report.
 func (q *Accounts) advise(now unit.Mono, s *Share, l *wire.StatementLine, refill time.Duration) {
-	s.draining, s.overfull = l.Draining, l.Overfull
+	s.draining, s.overfull, s.removed = l.Draining, l.Overfull, l.Removed
 	q.hearRelief(now, s, l.Relief)
 	s.gauge.Advised(now, l.Advice, refill)
 	if s.renewals != nil && l.Advice.TooLarge > 0 { // Otherwise the leader has yet to hear of the share.

@@ -68,11 +68,12 @@ func (q *Accounts) Recounted(shares []*Share, g Giver) {
 }
 
 // excuse brings a share's excused use up to date. A settled account declares all of its use as quota, and a link whose quota
-// stands in for a limit's must keep enough for all, so neither excuses any.
+// stands in for a limit's must keep enough for all, so neither excuses any. Nor does a link that is removed,
+// or that the edge's paths have left, since quota that it gave back there would never come again.
 func (q *Accounts) excuse(s *Share) {
 	was := s.excused
 	s.excused = 0
-	if q.apart && s.account != nil && !q.settled(s.account) && !slices.ContainsFunc(s.Of.Limits(), func(limit *Share) bool { return limit.inherits }) {
+	if q.apart && s.account != nil && !s.Leaving && !s.removed && !q.settled(s.account) && !slices.ContainsFunc(s.Of.Limits(), func(limit *Share) bool { return limit.inherits }) {
 		s.excused = q.uncovered(s, plan.MaxClasses)
 	}
 	if s.excused != was {

@@ -25,6 +25,7 @@ type Share struct {
 	Leaving  bool // No path uses the link any more.
 	draining bool
 	overfull bool // See wire.StatementLine.
+	removed  bool // The steward has said so, and the plan may not yet.
 	Down     bool
 	touched  bool    // It waits for a review.
 	wanting  bool    // It has asked for quota for its standby or its claims.

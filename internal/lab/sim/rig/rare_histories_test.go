@@ -120,8 +120,8 @@ func TestAnOriginalThatMissedTheLastMachinesRemovalStaysFenced(t *testing.T) {
 // The restored reservation fits the link a second time beside its fence, but not its class's limit, which goes with the link.
 func TestRemovingALinkConfirmsWhatOnlyItsLimitHeldBack(t *testing.T) { removeLimitedLink(t, true) }
 
-// The process that broke holds no quota of the link for what the limit bars.
-func TestKnownIssueWhatALimitHeldBackStaysUnconfirmedOnARemovedLink(t *testing.T) {
+// The edge must keep its loan of the link, although a link that is removed drains.
+func TestRemovingALinkConfirmsWhatItsLimitHeldBackInTheProcessThatBroke(t *testing.T) {
 	removeLimitedLink(t, false)
 }
 
@@ -156,11 +156,7 @@ func removeLimitedLink(t *testing.T, restarts bool) {
 				net.Edges[i].Paths = []topology.Path{{Name: "far", Links: []unit.LinkID{1}}, {Name: "side", Links: []unit.LinkID{0}}}
 			}
 		})
-		if restarts {
-			s.within(time.Second, "it is confirmed", confirmed)
-		} else if s.Run(5 * time.Second); confirmed() {
-			s.fatalf("it is confirmed, so this is no longer a known issue")
-		}
+		s.within(time.Second, "it is confirmed", confirmed)
 	})
 }
 
