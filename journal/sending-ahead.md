@@ -106,7 +106,35 @@ That costs a new connection a few round trips. Its first five seconds carried 65
 With three replicas on 2.9.10, a link of 20 Mbit/s and a change of leader each second, the stream fell silent after some 20 to 30 changes. It answered no event, and logged `high message lag`.
 By its source, a server that leads again keeps its old count of proposals, unless the stream's sequence has passed that count. Repeats count as proposals, so after many of them it has not. The replicas then skip one message for each that was proposed under the leaders in between. 2.12.4 clears the count, and never stalled.
 
-0.8.0 sent whole pages at each attempt, and so got through that in a few attempts. It also reordered 14 flights in 40 changes. A new connection now sends one event of each edge and waits 10 s, so this **is worse than in 0.8.0**: one stall lasted 40 s and ended only after two more changes of leader, and two others outlasted their runs.
-That it can last for hours, and that a restart of the leader ends it, follows from the source and was not run.
+0.8.0 sent whole pages at each attempt, and so got through that in a few attempts. It also reordered 14 flights in 40 changes. A new connection now sends one event of each edge and waits 10 s, which by itself **was worse than in 0.8.0**: one stall lasted 40 s and ended only after two more changes of leader, and two others outlasted their runs.
 
-The likely cure is to repeat the one unanswered event quickly, since repeats cannot reorder anything. It was not built. Newer servers answer a repeat of an event that is under way with the sequence zero, which `compare` would take for a second stream, and end the export.
+### Prods
+
+The export has to use up the skipped messages with something that can do no harm if it is not skipped.
+
+| Option | Why, or why not |
+| --- | --- |
+| Whole pages, as in 0.8.0 | The stream skips the start of a page and stores the rest, which reorders it. They also flood a thin link. |
+| Quick repeats of the one unanswered event | This was the first guess, and was not built. A stream with a short duplicate window could store them. 2.10.29 answers a repeat of an event that is under way with the sequence zero, and 2.12.4 with a refusal. `compare` would take either for a second stream. |
+| Copies of the event that expect an impossible last sequence (chosen) | 2.9.10 proposes such a prod before it checks the header, so it counts. No stream stores it, so no mirror sees the header. It has no id and no serial number, so its answer touches neither the stream's repeats nor `compare`. |
+
+A flight that has waited for a second asks the server for a `PONG`. If the stream then says nothing for 250 ms, the line sends one prod, and goes on in rounds that double up to 256.
+Each round waits for a `PONG`, and one that took over a second is halved. So a dead link gets no more, and an attempt has some 7,000 at most, however many edges there are.
+Any answer of the stream ends the prods, since each needless one adds to what the next leader may skip. The event itself is sent again after the timeout, as before. A prod's refusal does not show that the event was skipped: 2.12.4 refuses at once, while the event may still be under way.
+
+These are single runs with three replicas, 20 Mbit/s and 10 ms, at a load of about 50. The leader stepped down after each 1,000 events, for some 200 s.
+
+| Server and export | Edges | What happened |
+| --- | --- | --- |
+| 2.9.10, without prods | 1, and 3 | Both runs stalled, and were ended after 70 s without an event. |
+| 2.9.10, with prods | 1, and 3 | Each had 17 stalls. All ended within 11.5 s, after 1,279 to 5,119 prods. The streams had exactly the 32,000 and 59,000 events. One flight was reordered, and logged. |
+| 2.9.10, with 0.8.0 | 3 | It was held up 14 times, for 11 to 22 s. Eight flights were reordered, and the stream had 47,000 messages for 46,000 events. |
+| 2.12.4 with prods, and with kills of the leader | 3 | It had exactly the 49,000 events. Five flights were reordered, and logged. |
+
+That last run also had 18 waits of 10 s in which no prod was sent. The 2.9.10 runs had one or two each, with and without prods. I guess that a question about the stream got no answer, but did not trace it.
+With one edge, 2.12.4 reordered a flight at 7 of 10 changes, with no prod sent. On so slow a link the server is nearly always reading a flight.
+
+To make a stream slow and not deaf, both followers were paused for 3 s, ten times. 2.9.10, 2.10.29 and 2.12.4 got 1,206, 1,270 and 30 prods. No delivery failed, and each stream had every event once and in order.
+Eight edges on a link of 250 kbit/s sent no prod, and stored 1,964 events in 45 s, against 1,965 before.
+
+A plain subscriber to the subject sees prods as repeats of an event. One case is left: a second stream of the same name refuses the first prod, and a refusal names no domain, so that ends the prods too.

@@ -186,15 +186,3 @@ func TestALineThatEndsDropsWhatTheKernelHasYetToSend(t *testing.T) {
 		t.Errorf("the server has got %d of %d bytes, and then %v", read, written, err)
 	}
 }
-
-// A replicated stream of nats-server 2.9 can ignore a number of messages after a change of leader, however long that takes.
-func TestKnownIssueAStreamThatIgnoresEventsGetsOnlyOneForEachAttempt(t *testing.T) {
-	r := newTrial(t)
-	attempt, giveUp := context.WithCancel(t.Context())
-	defer giveUp()
-	target, sent := roomyTarget(r, func(int32) []string { giveUp(); return nil })
-	target.current.pace.most = 0 // It is a new line.
-	if taken, err := target.Deliver(attempt, backlog()); taken > 0 || err == nil || sent() != 1 {
-		t.Errorf("it has sent %d and taken %d, with %v", sent(), taken, err)
-	}
-}

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -51,6 +52,9 @@ type natsLine struct {
 
 	sending sync.Mutex // Events go out in the order of their serial numbers.
 	pace    pace
+
+	prodding sync.Mutex    // One flight prods for all.
+	replies  atomic.Uint64 // So many have had the stream's name, whatever they answered.
 
 	surveying  sync.Mutex
 	surveyedAt atomic.Pointer[time.Time] // The last survey that passed began then.
@@ -138,7 +142,8 @@ func (l *natsLine) publish(ctx context.Context, subject string, events []Event) 
 	sentAt, heard := time.Now(), l.heard.Load()
 	f, err := l.send(subject, events)
 	if err == nil {
-		err = l.await(ctx, f)
+		body := bytes.Clone(events[0].JSON) // A round of prods can outlast this call.
+		err = l.await(ctx, f, func(ctx context.Context) { l.prod(ctx, subject, body) })
 	}
 	l.mu.Lock()
 	for i := range f.answers {
@@ -178,7 +183,10 @@ func (l *natsLine) send(subject string, events []Event) (*flight, error) {
 	return f, nil
 }
 
-func (l *natsLine) await(ctx context.Context, f *flight) error {
+func (l *natsLine) await(ctx context.Context, f *flight, ifLate func(context.Context)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(prodAfter, func() { ifLate(ctx) }).Stop()
 	select {
 	case <-f.answered:
 		return nil
@@ -196,9 +204,13 @@ func (l *natsLine) hear(reply *nats.Msg) {
 	if len(reply.Data) == 0 && reply.Header.Get("Status") == "503" {
 		l.end(jetstream.ErrNoStreamResponse)
 	}
-	serial, err := strconv.ParseUint(strings.TrimPrefix(reply.Subject, l.inbox), 10, 64)
-	switch a := readAnswer(reply.Data); {
-	case err != nil, a.Stream != l.first.Config.Name:
+	a := readAnswer(reply.Data)
+	if a.Stream != l.first.Config.Name {
+		return
+	}
+	l.replies.Add(1)
+	switch serial, err := strconv.ParseUint(strings.TrimPrefix(reply.Subject, l.inbox), 10, 64); {
+	case err != nil:
 	case a.Domain == l.first.Domain:
 		l.compare(serial, a)
 		l.settle(serial, a)
