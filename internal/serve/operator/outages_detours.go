@@ -48,7 +48,9 @@ func detourProblems(p *plan.Plan, edges []standing) []*v1.Problem {
 	var behind []unit.NodeID
 	var links []string
 	for _, d := range p.Detours {
-		if d.Since.After(edges[d.Node].Plan) {
+		e := &edges[d.Node]
+		saysItHas := e.accounts == 0 && e.own != nil && e.own.Plan >= d.Since.Version // No steward has a leader to say.
+		if d.Since.After(e.Plan) && !saysItHas {
 			for l := range p.Uncounted(&d) {
 				behind, links = append(behind, d.Node), append(links, p.Links[l].Name)
 			}
