@@ -27,6 +27,9 @@
 #ifndef RESTARTS
 #define RESTARTS 0
 #endif
+#ifndef MARKS
+#define MARKS 0 /* whether a break may come under feature version 8, whose log marks what is confirmed */
+#endif
 #ifndef BREAKS
 #define BREAKS 1
 #endif
@@ -36,6 +39,7 @@ typedef Terms {
 	unsigned route : 2; /* its links, as bits */
 	unsigned ends : 2;
 	bit grouped;
+	bit marked; /* The log says that it is covered. */
 	bit covered /* The process knows that this incarnation has confirmed it. In the copy: its room has been freed since. */
 }
 
@@ -60,9 +64,11 @@ byte breaks;
 byte ordered; /* the fences, as bits, that an operator has told this incarnation to end, */
 byte spoken; /* or any incarnation */
 bit restarted; /* The process is not the one that broke. */
+bit apart; /* The process needs quota only for what is covered. All else is in use only under a fence. */
+bit marking; /* The log says that its marks are complete, and that a later process may count apart: Breaks.Apart. */
 
 bool overbooked;
-mtype = { RENEWED, OVERDRAWN, MOVED, HALF_ENDED, TWO_FENCES, IN_PART, CARRIED_ON }; /* to be reached */
+mtype = { RENEWED, OVERDRAWN, MOVED, HALF_ENDED, TWO_FENCES, IN_PART, CARRIED_ON, STILL_APART }; /* to be reached */
 
 Terms asked; /* These three hold nothing between steps. */
 byte id, s;
@@ -85,7 +91,7 @@ inline copy(to, from) {
 }
 
 inline erase(x) {
-	x.rate = 0; x.route = 0; x.ends = 0; x.grouped = 0; x.covered = 0
+	x.rate = 0; x.route = 0; x.ends = 0; x.grouped = 0; x.covered = 0; x.marked = 0
 }
 
 /* What some books take of a link at a time. */
@@ -105,15 +111,6 @@ inline total(first, last, link, time, least) {
 }
 
 /* Requests. */
-
-/* Whatever is not marked as covered is in use only under a fence. */
-#if defined(NO_WHOLE_AFTER_ORDER)
-#define apart (breaks > 0 && !restarted)
-#elif defined(NO_WHOLE_AFTER_RESTART)
-#define apart (breaks > 0 && ordered == 0)
-#else
-#define apart (breaks > 0 && ordered == 0 && !restarted)
-#endif
 
 #ifdef NO_SAME_GROUP
 #define carriesOn (entry.covered && crosses(entry, k) && asked.rate <= entry.rate)
@@ -180,11 +177,17 @@ inline put() {
 	:: fit ->
 		reach(RENEWED, ordered > 0 && row(TOLD, id).rate > 0 && asked.ends > entry.ends && entry.rate == CAPACITY);
 		reach(MOVED, breaks > 0 && entry.route == 1 && asked.route == 2 && ledgers[0].account.amount == 0);
+#ifdef NO_MARK_AT_READ
+		old.marked = entry.marked || marking && !repeats;
+#else
+		old.marked = entry.marked || marking; /* The answer waits for the mark's sync. */
+#endif
 		end();
-		copy(entry, asked); copy(row(TOLD + breaks, id), asked); entry.covered = (breaks > 0);
+		copy(entry, asked); copy(row(TOLD + breaks, id), asked); entry.covered = (breaks > 0); entry.marked = old.marked;
 		measure(BOOK, BOOK, 0, 1);
 		reach(IN_PART, old.rate > 0 && asked.ends > old.ends && sum > ledgers[0].account.amount);
-		reach(CARRIED_ON, restarted && sum > ledgers[0].account.amount)
+		reach(CARRIED_ON, restarted && sum > ledgers[0].account.amount);
+		reach(STILL_APART, restarted && old.rate > 0 && !old.covered && sum > ledgers[0].account.amount)
 	:: else
 	fi
 }
@@ -223,7 +226,13 @@ inline order(name) {
 		for (i : 0 .. IDS - 1) { fit = fit && (n < name && !((spoken >> n) & 1) || within(row(TOLD + n, i), row(BOOK, i)) && alone(n)) }
 	}
 	if
-	:: fit -> ordered = ordered | 1 << name; spoken = spoken | ordered
+	:: fit -> ordered = ordered | 1 << name; spoken = spoken | ordered;
+#ifndef NO_WHOLE_AFTER_ORDER
+		apart = 0;
+#endif
+#ifndef NO_LOGGED_WHOLE
+		marking = 0
+#endif
 	:: else
 	fi
 }
@@ -266,13 +275,19 @@ inline tick() {
 }
 
 inline ship() {
-	for (i : 0 .. IDS - 1) { copy(row(COPY, i), row(BOOK, i)); row(COPY, i).covered = 0 }
+	for (i : 0 .. IDS - 1) { copy(row(COPY, i), row(BOOK, i)); row(COPY, i).covered = 0; row(COPY, i).marked = row(BOOK, i).marked }
 }
 
-inline restore() {
-	breaks++; ordered = 0; restarted = 0;
+inline restore(marks) {
+	breaks++; ordered = 0; restarted = 0; apart = 1; marking = marks;
 	for (i : 0 .. IDS - 1) {
-		copy(row(BOOK, i), row(COPY, i)); row(BOOK, i).covered = 0;
+		copy(row(BOOK, i), row(COPY, i));
+#ifdef NO_UNMARK_AT_BREAK
+		row(BOOK, i).marked = row(COPY, i).marked;
+#else
+		row(BOOK, i).marked = 0;
+#endif
+		row(BOOK, i).covered = row(BOOK, i).marked;
 		if
 		:: breaks == BREAKS -> erase(row(COPY, i))
 		:: else
@@ -280,9 +295,21 @@ inline restore() {
 	}
 }
 
-/* A later process knows only of some that they were confirmed. */
+/* A later process knows that an entry was confirmed from its mark. Without one, it may or may not know. */
 inline restart(forgotten) {
-	restarted = 1; row(BOOK, forgotten).covered = 0
+	restarted = 1; row(BOOK, forgotten).covered = row(BOOK, forgotten).marked;
+#ifndef NO_WHOLE_AFTER_RESTART
+	apart = marking
+#endif
+}
+
+/* A compaction restates each entry with its mark, unless the log has stopped marking. */
+inline compact(index) {
+#ifdef NO_RESTATED_MARK
+	row(BOOK, index).marked = 0
+#else
+	row(BOOK, index).marked = row(BOOK, index).marked && marking
+#endif
 }
 
 inline check() {
@@ -317,7 +344,11 @@ active proctype world() {
 	LINK(1)
 	STEP(true, tick())
 	STEP(breaks < BREAKS, ship())
-	STEP(breaks < BREAKS, restore())
+	STEP(breaks < BREAKS, restore(0))
+	STEP(MARKS && breaks < BREAKS, restore(1))
+	STEP(MARKS, compact(0))
+	STEP(MARKS, compact(1))
+	STEP(marking, marking = 0) /* All use fits, or a process starts with a plan from before finish-upgrade. */
 	STEP(RESTARTS && breaks > 0, restart(0))
 	STEP(RESTARTS && breaks > 0, restart(1))
 	STEP(breaks > 0, order(0))
