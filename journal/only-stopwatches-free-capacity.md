@@ -134,6 +134,14 @@ So `trust_rtc` on a machine that keeps the kernel's 11-minute copy is as safe as
 An edge whose memory is full still renews everything after a leap. Its tables then grow by 36% and its log by 45%, which it can restart with, but it admits nothing new until over a tenth have ended.
 The audit's `late-boots` trial fails 0.8.0 with 83 `lost` and 455 `wrong-terms`, and finds no wrong answer now.
 
+## An answer to another process's question
+
+Chaos seed 931314, at commit 55715eec, failed as `lost`. An edge sent a check-in and crashed, and its next process took the steward's answer. That process had never asked, so it counted the horizon from the machine's boot, and got one that was 48 s in the past.
+That was safe. But the edge called itself ready while it could confirm nothing on that steward's links, until its next exchange there.
+
+Keeping the time of asking in the boot mark would have been exact, but needs a new stored field. Instead a process takes a check-in's answer only once it has asked itself, which costs one round trip after such a crash.
+`TestACrashDuringACheckInLeavesNoHorizonInThePast` shows it.
+
 ## What stays
 
 - A wall clock may pull the time by up to 700 ppm with no gap, since that is how a slow stopwatch is corrected. Clocks that are all slewed ahead can therefore still shorten a ttl by 2.5 s in an hour. Holding every reservation for that long would cure it, at a cost in every sound cluster.

@@ -257,7 +257,7 @@ func (q *Accounts) hearStatement(from unit.NodeID, m *wire.Statement) {
 	if m.Epoch > a.epoch {
 		a.enter(m.Epoch)
 	}
-	if !a.checkedIn && !m.Header.Full {
+	if !a.checkedIn && (!m.Header.Full || a.promise.checkInAt == 0) { // A horizon is counted from the asking, so only a process that has asked can use one.
 		return
 	}
 	now := q.clock.Mono()
