@@ -22,6 +22,7 @@ func (b *Books) TrackCover() work.Job {
 		work.Scanning(b.Book.Scan, func(k book.Key, text []byte, entry book.Entry) {
 			if b.Book.Covered(k) {
 				b.countCovered(text, &entry, b.Router.RouteOf(&entry), 1)
+				b.DoubtsCovered = b.DoubtsCovered || b.Book.Doubted(k)
 			}
 		}),
 		func() bool { b.Quota.ExcuseAll(); return true },
