@@ -62,6 +62,7 @@ type markedShare struct {
 	Returned unit.Kbps   `pb:"3"`
 	Draining bool        `pb:"4"`
 	Inherits bool        `pb:"5"`
+	Overfull bool        `pb:"6" since:"8"`
 }
 
 // resumptions counts the processes that have resumed a run in this boot.
@@ -116,7 +117,7 @@ func (q *Accounts) markedShares(a *account, p sharePage) (marked []markedShare) 
 			shares = []*Share{link}
 		}
 		for _, s := range shares {
-			marked = append(marked, markedShare{Link: s.Link, Granted: s.granted, Returned: s.sent, Draining: s.draining, Inherits: s.inherits})
+			marked = append(marked, markedShare{Link: s.Link, Granted: s.granted, Returned: s.sent, Draining: s.draining, Inherits: s.inherits, Overfull: s.overfull})
 		}
 	}
 	return marked
@@ -150,7 +151,7 @@ func (q *Accounts) resumeShares(a *account, shares []markedShare) {
 	for _, marked := range shares {
 		if s := q.shares[marked.Link]; s != nil && s.account == a {
 			s.granted, s.returned, s.sent, s.draining = marked.Granted, marked.Returned, marked.Returned, marked.Draining
-			s.inherits = marked.Inherits
+			s.inherits, s.overfull = marked.Inherits, marked.Overfull
 			for _, limit := range s.Limits() { // Any that the mark has come next.
 				limit.inherits = !s.Overdrawn()
 			}
