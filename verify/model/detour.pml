@@ -22,7 +22,11 @@ bool adopted, heard; /* by P's leader */
 byte others; /* the other edges' quota of P */
 bool granted; /* P has granted some of that since it adopted the plan. */
 
-bool overbooked, arrived;
+byte used, said; /* what they use of it, and their last word on that */
+bool overfull; /* Their last line said so. */
+bool told; /* They have had a line under the new plan, which went by their use as it then was. */
+
+bool overbooked, rebooked, arrived;
 
 #define USE ((live[0] > 0) + (live[1] > 0))
 #define WITHHELD ((adopted && !heard) -> copy : 0)
@@ -78,7 +82,26 @@ active proctype world() {
 
 		:: !adopted && others < CAPACITY -> others++
 		:: adopted && others + WITHHELD < CAPACITY -> others++; granted = true
-		:: others > 0 -> others--
+		:: others > used -> others--
+
+		:: used < others && !overfull ->
+			used++
+			rebooked = told && !follows && used + USE > CAPACITY
+			assert(!rebooked)
+		:: used > 0 -> used--
+		:: said = used
+		:: adopted -> /* A line arrives, and recalls the slack that the detour needs. */
+			told = told || said == used
+#ifndef NO_OVERFULL
+			overfull = said + WITHHELD > CAPACITY
+#endif
+			if
+			:: others + WITHHELD > CAPACITY -> others = (used + WITHHELD > CAPACITY -> used : CAPACITY - WITHHELD)
+			:: else
+			fi
+#ifdef NO_MARK
+		:: overfull = false /* They crash while they are cut off, and forget the line. */
+#endif
 		fi
 		/* What was granted earlier is not judged, and nor is an edge that can say what it has stranded. */
 		overbooked = granted && !follows && others + USE > CAPACITY

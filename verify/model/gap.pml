@@ -3,7 +3,7 @@
  * runs. One other node has a stopwatch, and reboots too. README.md says what is left out.
  *
  * Time passes in ticks. A ping and its reply each take any number of them. The other stopwatch may miss any tick, as in a
- * freeze, and may gain DRIFT ticks in all. Defining NO_<rule> removes a rule.
+ * freeze, and may gain DRIFT ticks in all. With FREEZE, the edge's may miss ticks too. Defining NO_<rule> removes a rule.
  */
 
 #ifndef TICKS
@@ -91,7 +91,11 @@ inline measure() {
 #endif
 	if
 	:: same(before, reply) && edge.now - counted < edge.unmeasured ->
-		edge.unmeasured = (counted < edge.now -> edge.now - counted : 0);
+		counted = edge.unmeasured - (counted < edge.now -> edge.now - counted : 0);
+		edge.unmeasured = edge.unmeasured - counted;
+#ifndef NO_COUNTED_ONCE
+		edge.seen.at = (edge.seen.stopwatch != 0 -> edge.seen.at - counted : 0);
+#endif
 		measured = true
 	:: else
 	fi
@@ -108,18 +112,23 @@ inline sight() {
 	fi
 }
 
-inline tick(by) {
+inline tick(by, own) {
 	ticks++;
 	shows = shows + by;
 	age = age + (edge.due > 0);
-	edge.now = edge.now + running
+	edge.now = edge.now + own
 }
 
 active proctype world() {
 end:	do
-	:: d_step { ticks < TICKS -> tick(1) }
-	:: d_step { ticks < TICKS -> tick(0) }
-	:: d_step { ticks < TICKS && gained < DRIFT -> gained++; tick(2) }
+	:: d_step { ticks < TICKS -> tick(1, running) }
+	:: d_step { ticks < TICKS -> tick(0, running) }
+	:: d_step { ticks < TICKS && gained < DRIFT -> gained++; tick(2, running) }
+#ifdef FREEZE
+	:: d_step { ticks < TICKS && edge.due > 0 -> tick(1, 0) } /* The edge is frozen, and has yet to notice. */
+	:: d_step { ticks < TICKS && edge.due > 0 && gained < DRIFT -> gained++; tick(2, 0) }
+	:: d_step { timed -> timed = false } /* The reply will be too late for a sighting. */
+#endif
 	:: d_step { stopwatch == 1 -> stopwatch++; shows = TICKS } /* The other node reboots, and has been up for long when it next answers. */
 
 	:: d_step { running && ping == IDLE -> ping = ASKED; timed = true; reply.at = edge.now }

@@ -14,9 +14,8 @@ import (
 //  2. A stopwatch that was sighted before a gap, and is read after it, measures it. The rest of the gap is a Leap.
 //  3. A sighting serves only for the first gap after it. A later gap may be wall clocks catching up after a slow spell,
 //     and what began in that spell has not had the time that the stopwatch shows.
-//
-// The model leaves out a fourth: time is counted once. A late measure may include a freeze that this node has yet to notice,
-// so later sightings give up what it has taken off a leap.
+//  4. Time is counted once. A late measure may include a freeze that this node has yet to notice,
+//     so later sightings give up what it has taken off a leap.
 
 // leastLeap is more than the time moves when a sound wall clock is corrected, or than a measured gap is usually left with.
 const leastLeap = 2*Accuracy + creep
