@@ -52,8 +52,10 @@ The leader had stopped granting, and had recalled the slack. But an edge keeps w
 | Advise a band of nothing. | Not built. An edge returns slack only just after an answer, and an atomic batch would still reuse what it frees. |
 | A line says `Overfull` while the reported use and the detours exceed the link. The edge then takes no more, and hands back what is freed. | Chosen. The three runs that had shown the fault were repeated with their seeds, and had 329 such admits with none too many. |
 
-A reroute can set that flag for a round trip, until the live edges have reported that they follow it. We did not measure what this adds to the false rejects of a reroute.
-The flag is not saved, so an edge that crashes while it is cut off reuses its releases again. A class that has a standby can still use that.
+A reroute can set that flag for a round trip, until the live edges have reported that they follow it. A second model tester measured that in the simulator, with a request each millisecond at a live edge and no silent one.
+Where the new link ended 30% full, none was rejected. Where it ended 90% full, 24 or 25 were, with a `wait` too. Without the flag it was 23 to 25, so the cause is the room that is kept for the live edges' own quota. That is a known issue.
+
+At first the flag was not saved, so an edge that crashed while it was cut off reused its releases again. The boot mark now has it, beside `Draining`. The model `detour` gained both rules afterwards. A class that has a standby can still use that.
 
 **`status` said that running edges had not heard of a reroute**, and advised powering them up, while no steward had a leader. It went only by the stewards' word, and now takes the edge's own when there is no other.
 

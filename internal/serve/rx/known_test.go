@@ -84,3 +84,12 @@ func TestKnownIssueAFencedEdgesRxCallIsRefusedAtAnotherGateway(t *testing.T) {
 		w.holds(80, 80)
 	})
 }
+
+func TestKnownIssueAGatewayThatHasNeverReachedAnEdgeRefusesARefresh(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.gateway().call()
+		w.edge.become(dead)
+		w.gateway().connect(proxy).gets(diam.UnableToComply, proxy.AAR(theCall, shadow(80, 80, "covered")...))
+		w.holds(80, 80)
+	})
+}
