@@ -54,7 +54,8 @@ A process that restarted did not know which reads the last one had answered. So 
 The mark is a flag, which costs at most one byte in a record that is written anyway. A read or a repeat that covers a reservation restates it once, and its answer waits for that sync. While the disk is stalled, such a read says `unconfirmed`. A break clears every mark.
 `Breaks.Apart` says that the marks are complete. It is set at a break under feature version 8, and cleared with the order to end a fence, or once all use fits. A later process then knows all that the first did.
 One test had relied on the kept loan: a removed link drains, so the loan went back and nothing could confirm what lay there. An edge now keeps its loan of a link that is removed or that its paths have left, which also ends a known issue of the process that broke.
-The simulator's checker still holds every answer to all that the incarnation has ever confirmed, in any process. It demands that the rest fits too only if the break came before version 8.
+The simulator's checker still holds every answer to all that the incarnation has ever confirmed, in any process. It demands that the rest fits too only if the break came before version 8, or once the log has an order to end a fence.
+At first it lacked that second case. With a log that goes on marking after such an order, 700 chaos seeds then showed nothing.
 
 A second model tester looked for a history in which the marks overbook, and found none. `restored.pml` now has them, with breaks under either version in any order. It passes, and it overbooks if a read leaves no mark, if a compaction drops one, if a break keeps one, or if the log goes on marking after an order to end a fence.
 Each of those faults was then put into the code, as was an answer that does not wait for its mark's sync. `restored_marks_test.go` catches all five.

@@ -108,6 +108,8 @@ type process struct {
 	outrun      unit.RunID // see HeardOfRun
 	waiting     []*op      // These were taken after a break, and may be waiting for quota.
 	needs       []need     // see checkConfirmed
+
+	orderedAfter *unit.Mark // An order to end a fence is in the frame after this one, which is not yet synced.
 }
 
 // New returns a checker for a cluster founded with p.

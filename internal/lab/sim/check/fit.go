@@ -14,7 +14,7 @@ import (
 // So an answer that confirms a reservation is also held to the quota alone: all that its incarnation has
 // live and has ever confirmed must fit on each of the reservation's links and class limits, within the horizon.
 // Before feature version 8, only the process that broke knows all that has been confirmed. In a later one the rest must then fit too,
-// unless the answer is about a reservation that the incarnation may have granted before.
+// unless the answer is about a reservation that the incarnation may have granted before. So it is too after an order to end a fence.
 
 // need is what an answer says that a process's quota on one link covers.
 type need struct {

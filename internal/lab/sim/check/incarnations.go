@@ -27,7 +27,7 @@ type incarnation struct {
 	began  unit.Time
 
 	broke     bool
-	marks     bool         // It began at a feature version whose log marks what has been confirmed.
+	marks     bool         // Its log marks what has been confirmed: from feature version 8, until it has an order to end a fence.
 	lostPower bool         // Nothing else spoke against its disk.
 	parent    *incarnation // It took a log of this one, or nil if it took an empty log.
 	from      unit.Mark    // That log ended here.
@@ -129,6 +129,9 @@ func (p *process) savedBy() *unit.Mark {
 }
 
 func (p *process) noteSaved(to unit.Mark) {
+	if after, saved := p.orderedAfter, p.view.Saved; after != nil && saved.Run == after.Run && saved.Pos > after.Pos {
+		p.incarnation.marks, p.orderedAfter = false, nil
+	}
 	if p.saved != nil {
 		*p.saved, p.saved = to, nil
 	}

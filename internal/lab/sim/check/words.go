@@ -16,7 +16,9 @@ import (
 // Attested notes that an operator has ended some fences of a process's edge, and has first stopped all that was
 // admitted under them, except what the process has on the same terms.
 func (c *Checker) Attested(m *world.Machine, fences []unit.IncarnationID) {
-	present := c.process(m).incarnation
+	p := c.process(m)
+	present := p.incarnation
+	p.orderedAfter = cmp.Or(p.orderedAfter, new(p.view.Written))
 	ended := func(in *incarnation) bool {
 		return in != nil && (slices.Contains(fences, in.name) || slices.Contains(fences, wire.BeforeRefounding) && in.began <= c.refoundedAt)
 	}
