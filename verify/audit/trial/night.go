@@ -37,6 +37,7 @@ var night = Trial{Name: "night", routed: true, gateways: true, machines: true, r
 		s.expectWay("planned start", ways[1], from)
 		s.kill(s.Leader(ways[1]), 1)
 		s.wait(settle)
+		outage("add", ways[0])() // The alarms can take longer than the planned outage lasts, so this one is added before them.
 
 		// Two alarms cut the detour too. It stays down until the second has cleared, flapped and had twice its hold.
 		s.reroute("alarm", ways[2], func() { s.alarm("first", "firing") })
@@ -50,8 +51,7 @@ var night = Trial{Name: "night", routed: true, gateways: true, machines: true, r
 		s.expectWay("end of the hold", ways[1], s.Now()+2*hold)
 		s.alarm("second", "resolved")
 
-		// A second outage of the first circuit outlasts the planned one, and everybody's memory.
-		outage("add", ways[0])()
+		// The second outage of the first circuit outlasts the planned one, and everybody's memory.
 		s.until(until + time.Second)
 		s.kill("all", 0.2)
 		s.wait(settle)
