@@ -1,0 +1,30 @@
+# The first check of 0.9.0
+
+This follows the fixes of the known bugs, and outages. It comes before any work on speed.
+
+## What the fixes cost
+
+The stadium ran three times on each build, by turns, on a quiet 32-core AMD EPYC virtual machine whose nodes share one disk. Every run is shown, in order. The host took CPU away during the first pair.
+
+| `bench --scenario stadium`, 12 edges | 6ead4b46 | 3770be67 |
+| --- | --- | --- |
+| p50 of the fleet, ms | 3.39, 2.43, 2.64 | 2.72, 2.51, 2.56 |
+| p99 | **10.75**, 4.86, **5.28** | **5.38**, **5.05**, 4.96 |
+| Edges over 5 ms | 12, 1, 2 | 8, 2, 1 |
+| CPU of the whole run, s | 154, 148, 152 | 158, 149, 150 |
+| Messages to and from backups, a request | 1.36, 1.50, 1.47 | 1.45, 1.49, 1.48 |
+
+So the fixes together cost nothing that three runs can show, and the 5 ms is still missed. Each fix's own entry has its price in false rejects.
+
+## The audit
+
+The first whole run was of e8f21561, on a disk and beside other work. The disk's own p99 reached 70 ms, so 57 of the 61 trials had false rejects, and few times could be judged. Two trials failed in other ways.
+
+**`night` reported hundreds of wrong moves and events, and the script was at fault.** It planned an outage of 18 s, played some alarms, and only then added a second outage that was to outlast the first.
+On that disk the alarms took longer than 18 s. The cluster rightly took the circuit back at 33.0 s, while the script still expected the detour. The second outage is now added before the alarms, so the planned end still passes beneath it, and no check has changed.
+
+**`comebacks` lacks the evidence that it exists for, and the product is at fault.** It wants to see a neighbour fill a link beside restored reservations that nobody renews.
+But the audit's load also lists every edge, and [a listing that confirms a reservation takes its room](room-after-a-break.md#reads). All 45 were confirmed, and the neighbour's first request got `LINK_FULL`.
+The trial had its evidence when it was written. It probably lost that when restored reservations were lent quota sooner, so that a caller who renews only once keeps its session. That was not bisected.
+
+It would pass if its load stopped listing, which would only hide the bug. So the trial stays as it is, and the audit exits with 1 until a read stops taking room.
