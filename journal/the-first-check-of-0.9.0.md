@@ -16,12 +16,29 @@ The stadium ran three times on each build, by turns, on a quiet 32-core AMD EPYC
 
 So the fixes together cost nothing that three runs can show, and the 5 ms is still missed. Each fix's own entry has its price in false rejects.
 
+## False rejects in the simulator
+
+Each cell has the false rejects a million of `headroom sim --scenario NAME --edges 48`, for the seeds 41, 42 and 43. Nothing was tuned on those.
+
+| Scenario | 6ead4b46 | 2cb07e53 |
+| --- | --- | --- |
+| `evening` | 834, 0, 3,780 | 777, 0, 3,804 |
+| `kickoff` | 1,281, 44, 3,450 | 1,303, 59, 2,807 |
+| `backbone` | 692, 51, 23 | 545, 62, 23 |
+| `rings` | 7, 1,533, 2,150 | 7, 1,600, 2,150 |
+| `longtail` | 1,055, 17, 3,443 | 1,008, 6, 3,371 |
+| `calls` | 126, 384, 2,017 | 137, 396, 2,099 |
+| `faults` | 7,613, 6,326, 3,916 | 886, 3,672, 2,567 |
+
+The calm scenarios are as they were. With faults there are 34% to 88% fewer.
+
 ## The audit
 
 The first whole run was of e8f21561, on a disk and beside other work. The disk's own p99 reached 70 ms, so 57 of the 61 trials had false rejects, and few times could be judged. Two trials failed in other ways.
 
 **`night` reported hundreds of wrong moves and events, and the script was at fault.** It planned an outage of 18 s, played some alarms, and only then added a second outage that was to outlast the first.
-On that disk the alarms took longer than 18 s. The cluster rightly took the circuit back at 33.0 s, while the script still expected the detour. The second outage is now added before the alarms, so the planned end still passes beneath it, and no check has changed.
+On that disk the alarms took longer than 18 s. The cluster rightly took the circuit back at 33.0 s, while the script still expected the detour.
+The first correction added the second outage before the alarms. A second reader found that less strict, since an alarm or an `apply` that dropped the planned outage would then go unseen. So the order is as it was, and the planned outage lasts 30 s.
 
 **`comebacks` lacks the evidence that it exists for, and the product is at fault.** It wants to see a neighbour fill a link beside restored reservations that nobody renews.
 But the audit's load also lists every edge, and [a listing that confirms a reservation takes its room](room-after-a-break.md#reads). All 45 were confirmed, and the neighbour's first request got `LINK_FULL`.

@@ -28,7 +28,7 @@ var night = Trial{Name: "night", routed: true, gateways: true, machines: true, r
 		}
 		// A planned outage begins by itself, through the crash of an edge and a change of every leader.
 		from := s.Now() + 9*time.Second
-		until := from + 18*time.Second
+		until := from + 30*time.Second // The alarms must be over by then, also on a slow disk.
 		outage("add", ways[0], "--from", s.Time(from), "--until", s.Time(until))()
 		s.until(from - 4500*time.Millisecond)
 		s.kill("south-1", 0)
@@ -37,7 +37,6 @@ var night = Trial{Name: "night", routed: true, gateways: true, machines: true, r
 		s.expectWay("planned start", ways[1], from)
 		s.kill(s.Leader(ways[1]), 1)
 		s.wait(settle)
-		outage("add", ways[0])() // The alarms can take longer than the planned outage lasts, so this one is added before them.
 
 		// Two alarms cut the detour too. It stays down until the second has cleared, flapped and had twice its hold.
 		s.reroute("alarm", ways[2], func() { s.alarm("first", "firing") })
@@ -51,7 +50,8 @@ var night = Trial{Name: "night", routed: true, gateways: true, machines: true, r
 		s.expectWay("end of the hold", ways[1], s.Now()+2*hold)
 		s.alarm("second", "resolved")
 
-		// The second outage of the first circuit outlasts the planned one, and everybody's memory.
+		// A second outage of the first circuit outlasts the planned one, and everybody's memory.
+		outage("add", ways[0])()
 		s.until(until + time.Second)
 		s.kill("all", 0.2)
 		s.wait(settle)
