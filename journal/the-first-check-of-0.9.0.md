@@ -45,3 +45,8 @@ But the audit's load also lists every edge, and [a listing that confirms a reser
 The trial had its evidence when it was written. It probably lost that when restored reservations were lent quota sooner, so that a caller who renews only once keeps its session. That was not bisected.
 
 It would pass if its load stopped listing, which would only hide the bug. So the trial stays as it is, and the audit exits with 1 until a read stops taking room.
+
+## A planted bug that shows sooner
+
+The planted bug "use is declared to a refounded steward" used to be caught as `overbooked`. It is now caught as `over-granted`, at the refounding itself: the edges hold 12.1 Gbps of a link of 10 before any caller has used it.
+The script passes without the planted bug, and neither it nor the checker has changed, so only the expected name did.

@@ -62,7 +62,7 @@ var refoundingBugs = []bug{
 		"ledger/fence.go", "return t.Quota() > 0 && !l.Link(t.Link).fits()", "return !BUG && t.Quota() > 0 && !l.Link(t.Link).fits()"},
 	{"no witness speaks against init's folder", check.EarlyReclaim, "TestAnOldSealedLogDoesNotLiftARefoundedStewardsFence/as_init_made_it",
 		"edge/start/start.go", "log *record.State) Verdict {", "log *record.State) Verdict {\nif BUG && m.c.Disk.Origin == disk.Founder { return v }"},
-	{"use is declared to a refounded steward", check.Overbooked, "TestRestoredUseIsNotDeclaredToARefoundedSteward",
+	{"use is declared to a refounded steward", check.OverGranted, "TestRestoredUseIsNotDeclaredToARefoundedSteward",
 		"edge/quota/checkin.go", "if settled {", "if BUG || settled {"},
 	{"a steward is refounded by an outline", check.EarlyReclaim, "TestAStewardThatIsRefoundedOnEdgesWithOutlinesFencesEveryLink",
 		"node/outline.go", "if !n.Plan().Outline ||", "if BUG || !n.Plan().Outline ||"},
