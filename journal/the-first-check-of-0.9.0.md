@@ -50,3 +50,15 @@ It would pass if its load stopped listing, which would only hide the bug. So the
 
 The planted bug "use is declared to a refounded steward" used to be caught as `overbooked`. It is now caught as `over-granted`, at the refounding itself: the edges hold 12.1 Gbps of a link of 10 before any caller has used it.
 The script passes without the planted bug, and neither it nor the checker has changed, so only the expected name did.
+
+## Chaos
+
+These seeds failed in a sweep of 8ef1749d from seed 230,000,000. One reader looked at each trace, and nothing was changed for them, so both still fail there.
+
+| Seed | Failure | What the trace shows |
+| --- | --- | --- |
+| 230012590 | `overdrawn` | A read confirmed a restored reservation, the edge rebooted, and an operator ended its fence. A listing then still showed it as confirmed. The edge's confirmed use equalled its quota, and the rest read as unconfirmed. |
+| 230014947 | `stuck` | A steward's only member, n3, made the edge n2 a voter. 5 ms later n2 discarded its replica because "steward machines have taken over", by a roster in which it was still a learner. The pair had no leader at the end. |
+
+The first looks like a fault of the checker. After such an order it lets a reservation carry on only if an admit or a renewal confirmed it before, and the log now remembers a read's confirmation too.
+The second is a hang in the product. Whether 0.8.0 has it was not checked.
