@@ -46,6 +46,10 @@ The trial had its evidence when it was written. It probably lost that when resto
 
 It would pass if its load stopped listing, which would only hide the bug. So the trial stays as it is, and the audit exits with 1 until a read stops taking room.
 
+The second whole run was of 8ef1749d, in memory, and beside the chaos sweep at a load of over 100. So every trial missed 5 ms, 15 had false rejects, and seven had answers that took over a second. `comebacks` failed as before.
+`night` again reported wrong moves. The stewards' leaders kept changing, and the webhook answered one alarm's end with 503. The script does not send again, as Alertmanager would, so the cluster rightly kept that circuit down.
+Run by itself on the same build, `night` had only right answers, and a p99 of 5.8 ms. No other trial had a wrong answer in either run.
+
 ## A planted bug that shows sooner
 
 The planted bug "use is declared to a refounded steward" used to be caught as `overbooked`. It is now caught as `over-granted`, at the refounding itself: the edges hold 12.1 Gbps of a link of 10 before any caller has used it.
@@ -53,12 +57,14 @@ The script passes without the planted bug, and neither it nor the checker has ch
 
 ## Chaos
 
-These seeds failed in a sweep of 8ef1749d from seed 230,000,000. One reader looked at each trace, and nothing was changed for them, so both still fail there.
+Three of 20,000 seeds failed in a sweep of 8ef1749d from seed 230,000,000. One reader looked at each trace, and nothing was changed for them, so all three still fail there.
 
 | Seed | Failure | What the trace shows |
 | --- | --- | --- |
 | 230012590 | `overdrawn` | A read confirmed a restored reservation, the edge rebooted, and an operator ended its fence. A listing then still showed it as confirmed. The edge's confirmed use equalled its quota, and the rest read as unconfirmed. |
 | 230014947 | `stuck` | A steward's only member, n3, made the edge n2 a voter. 5 ms later n2 discarded its replica because "steward machines have taken over", by a roster in which it was still a learner. The pair had no leader at the end. |
+| 230016963 | `unbacked-quota` | Every wall clock was stepped 351 ms ahead. An edge then freed a reservation 27 ms before its stated expiry in true time, and 84 ms after its whole ttl had run. |
 
 The first looks like a fault of the checker. After such an order it lets a reservation carry on only if an admit or a renewal confirmed it before, and the log now remembers a read's confirmation too.
 The second is a hang in the product. Whether 0.8.0 has it was not checked.
+In the third, the expiry had been stated by a clock that was about 110 ms ahead. Whether the edge or the checker should allow for that is not decided.
