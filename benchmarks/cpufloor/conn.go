@@ -4,7 +4,6 @@ package main
 
 import (
 	"bytes"
-	"crypto/tls"
 	"encoding/binary"
 	"io"
 	"net"
@@ -63,13 +62,27 @@ func (w *wire) Write(b []byte) (done int, _ error) {
 	return done, nil
 }
 
-// method is what a request's headers ask for. What is neither a Reserve nor the stream is a Release.
-type method struct{ json, reserve, stream bool }
+// method is what a request's headers ask for.
+type method struct {
+	json, stream bool
+	op           operation
+}
+
+// operationAt takes what is neither a Reserve nor an Extend for a Release.
+func operationAt[Text string | []byte](path Text) operation {
+	switch string(path[len("/headroom.v1.AdmissionService/"):]) {
+	case "Reserve":
+		return reserving
+	case "Extend":
+		return extending
+	}
+	return releasing
+}
 
 // conn counts on its caller to send a single call's body in one frame, and to have room for every answer.
 type conn struct {
 	wire
-	tls     *tls.Conn
+	text    io.ReadWriter // This is the wire, or TLS above it.
 	table   *table
 	in, out []byte
 	body    []byte // It is reused for each answer.
@@ -106,7 +119,8 @@ func (c *conn) parseHTTP1(b []byte) []byte {
 		if len(rest) < size {
 			return b
 		}
-		c.body = c.table.answerJSON(c.body[:0], bytes.Contains(head, []byte("/Reserve ")), rest[:size])
+		path, _, _ := bytes.Cut(head[len("POST "):], []byte(" "))
+		c.body = c.table.answerJSON(c.body[:0], operationAt(path), rest[:size])
 		c.out = append(c.out, "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: "...)
 		c.out = append(strconv.AppendInt(c.out, int64(len(c.body)), 10), "\r\n\r\n"...)
 		c.out, b = append(c.out, c.body...), rest[size:]
@@ -118,7 +132,7 @@ func (c *conn) beginHTTP2() {
 	c.headers = hpack.NewDecoder(4096, func(f hpack.HeaderField) {
 		switch f.Name {
 		case ":path":
-			c.next.reserve, c.next.stream = strings.HasSuffix(f.Value, "/Reserve"), strings.HasSuffix(f.Value, "/BatchStream")
+			c.next.op, c.next.stream = operationAt(f.Value), strings.HasSuffix(f.Value, "/BatchStream")
 		case "content-type":
 			c.next.json = f.Value == "application/json"
 		}
@@ -164,12 +178,12 @@ func (c *conn) takeData(id uint32, data []byte) {
 		c.takeBatches(id, data)
 		return
 	case call.json:
-		c.body = c.table.answerJSON(c.body[:0], call.reserve, data)
+		c.body = c.table.answerJSON(c.body[:0], call.op, data)
 		c.frame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, id, jsonHead)
 		c.frame(http2.FrameData, http2.FlagDataEndStream, id, c.body)
 	default:
 		c.frame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, id, grpcHead)
-		c.send(id, c.table.answerSingle(c.newMessage(), call.reserve, data[messageHeader:]))
+		c.send(id, c.table.answerSingle(c.newMessage(), call.op, data[messageHeader:]))
 		c.frame(http2.FrameHeaders, http2.FlagHeadersEndHeaders|http2.FlagHeadersEndStream, id, grpcTail)
 	}
 	delete(c.calls, id)

@@ -1,7 +1,7 @@
 //go:build linux
 
 // Cpufloor is the least that a Go server can do for an edge's calls: one thread, one epoll and no garbage. It speaks
-// the batch stream, unary gRPC and JSON over both HTTPs, all under TLS. It checks four counters, keeps a table, and
+// the batch stream, unary gRPC and JSON over both HTTPs, with TLS or without. It checks four counters, keeps a table, and
 // answers after a sync that all waiting calls share.
 //
 // It has no backups, expiry, events, validation or recovery, so no edge can be as cheap. It understands only the
@@ -27,11 +27,13 @@ import (
 func main() {
 	port := flag.Int("port", 0, "the port on loopback")
 	file := flag.String("log", "", "a new file, on a real disk")
-	node := flag.String("node", "", "a node's folder, for its certificate")
+	node := flag.String("node", "", "a node's folder, for its certificate; without it there is no TLS")
 	flag.Parse()
-	config := must(must(nodedir.OpenNode(*node)).Identity(slog.Default())).APIConfig()
-	config.NextProtos = []string{"h2", "http/1.1"}
-	s := server{tls: config, table: newTable(*file), poll: must(unix.EpollCreate1(0)), conns: map[int32]*conn{}}
+	s := server{table: newTable(*file), poll: must(unix.EpollCreate1(0)), conns: map[int32]*conn{}}
+	if *node != "" {
+		s.tls = must(must(nodedir.OpenNode(*node)).Identity(slog.Default())).APIConfig()
+		s.tls.NextProtos = []string{"h2", "http/1.1"}
+	}
 	s.listen(*port)
 	for {
 		s.turn()
@@ -89,7 +91,7 @@ func (s *server) turn() {
 	}
 	s.table.commit()
 	for _, c := range s.owed {
-		_, _ = c.tls.Write(c.out) // The next read reports a failure.
+		_, _ = c.text.Write(c.out) // The next read reports a failure.
 		c.out = c.out[:0]
 	}
 	s.owed = s.owed[:0]
@@ -99,8 +101,11 @@ func (s *server) accept() *conn {
 	fd, _, err := unix.Accept(s.listener)
 	check(err)
 	c := &conn{wire: wire{fd: fd, greeting: true}, table: s.table}
-	c.tls = tls.Server(&c.wire, s.tls)
-	_ = c.tls.Handshake() // The first read reports a failure.
+	if c.text = &c.wire; s.tls != nil {
+		secure := tls.Server(&c.wire, s.tls)
+		_ = secure.Handshake() // The first read reports a failure.
+		c.text = secure
+	}
 	c.greeting, s.conns[int32(fd)] = false, c
 	s.watch(fd)
 	return c
@@ -110,7 +115,7 @@ func (s *server) serve(c *conn) {
 	var err error
 	for err == nil {
 		var got int
-		got, err = c.tls.Read(s.buffer[:])
+		got, err = c.text.Read(s.buffer[:])
 		c.in = append(c.in, s.buffer[:got]...)
 	}
 	if !errors.Is(err, socket.ErrDrained) {

@@ -16,10 +16,15 @@ const (
 
 	revisionField                = 11
 	secondsField, nanosField     = 1, 2
-	operationField, reserveField = 1, 1
+	operationField               = 1
 	resultField, batchTagField   = 1, 2
 	admittedField, releasedField = 1, 3
 )
+
+// operation is the number of an Operation's field.
+type operation protowire.Number
+
+const reserving, releasing, extending operation = 1, 2, 3
 
 // field is a number or bytes, and the floor's callers send no other kind.
 type field struct {
@@ -45,8 +50,14 @@ func appendNumber(b []byte, number byte, value uint64) []byte {
 	return protowire.AppendVarint(append(b, number<<3), value)
 }
 
-// admit takes a ReserveRequest, and returns a Reservation that lasts until the next call.
-func (t *table) admit(request []byte) []byte {
+// admit takes a ReserveRequest or an ExtendRequest, and returns a Reservation that lasts until the next call.
+func (t *table) admit(op operation, request []byte) []byte {
+	if op == extending {
+		id, rest := nextField(request)
+		until, _ := nextField(rest)
+		ttl, _ := nextField(until.bytes)
+		return t.show(id.bytes, t.extend(id.bytes, ttl.value))
+	}
 	var id, path []byte
 	var kbps uint64
 	var f, ttl field
@@ -62,18 +73,21 @@ func (t *table) admit(request []byte) []byte {
 			ttl, _ = nextField(f.bytes)
 		}
 	}
-	r := t.reserve(id, path, kbps, ttl.value)
+	return t.show(id, t.reserve(id, path, kbps, ttl.value))
+}
+
+func (t *table) show(id []byte, r reservation) []byte {
 	expires := appendNumber(make([]byte, 0, 16), secondsField, uint64(r.expires/1e9))
-	b := appendBytes(appendBytes(t.shown[:0], idField, id), pathField, path)
-	b = appendNumber(append(b, t.routes[r.path].proto...), kbpsField, kbps)
+	b := appendBytes(appendBytes(t.shown[:0], idField, id), pathField, t.routes[r.path].name)
+	b = appendNumber(append(b, t.routes[r.path].proto...), kbpsField, uint64(r.kbps))
 	b = appendBytes(b, timeField, appendNumber(expires, nanosField, uint64(r.expires%1e9)))
 	t.shown = appendNumber(b, revisionField, uint64(t.now.UnixMicro()))
 	return t.shown
 }
 
-func (t *table) answerSingle(answer []byte, reserve bool, request []byte) []byte {
-	if reserve {
-		return appendBytes(answer, admittedField, t.admit(request))
+func (t *table) answerSingle(answer []byte, op operation, request []byte) []byte {
+	if op != releasing {
+		return appendBytes(answer, admittedField, t.admit(op, request))
 	}
 	id, _ := nextField(request)
 	t.release(id.bytes)
@@ -87,33 +101,41 @@ func (t *table) answerBatch(answer, batch []byte) []byte {
 			answer = appendNumber(answer, batchTagField, f.value)
 			continue
 		}
-		if call, _ := nextField(f.bytes); call.number == reserveField {
-			shown := t.admit(call.bytes)
+		if call, _ := nextField(f.bytes); operation(call.number) != releasing {
+			shown := t.admit(operation(call.number), call.bytes)
 			answer = protowire.AppendTag(answer, resultField, protowire.BytesType)
 			answer = appendBytes(protowire.AppendVarint(answer, uint64(1+protowire.SizeBytes(len(shown)))), admittedField, shown)
 		} else {
-			t.answerSingle(nil, false, call.bytes)
+			t.answerSingle(nil, releasing, call.bytes)
 			answer = appendBytes(answer, resultField, []byte{releasedField<<3 | byte(protowire.BytesType), 0})
 		}
 	}
 	return answer
 }
 
-func (t *table) answerJSON(b []byte, reserve bool, request []byte) []byte {
+func (t *table) answerJSON(b []byte, op operation, request []byte) []byte {
 	id := stringAfter(request, `"id":"`)
-	if !reserve {
+	if op == releasing {
 		t.release(id)
 		return append(b, "{}"...)
 	}
-	path, seconds := stringAfter(request, `"path":"`), numberAfter(request, `"ttl":"`)
-	r := t.reserve(id, path, numberAfter(request, `"kbps":`), seconds)
+	var r reservation
+	seconds := numberAfter(request, `"ttl":"`)
+	if op == extending {
+		r = t.extend(id, seconds)
+	} else {
+		r = t.reserve(id, stringAfter(request, `"path":"`), numberAfter(request, `"kbps":`), seconds)
+	}
 	b = append(append(b, `{"admitted":{"id":"`...), id...)
-	b = append(append(b, `","path":"`...), path...)
+	b = append(append(b, `","path":"`...), t.routes[r.path].name...)
 	b = append(append(b, `","links":["`...), t.routes[r.path].json...)
 	b = strconv.AppendUint(append(b, `"],"kbps":`...), uint64(r.kbps), 10)
 	b = time.Unix(0, r.expires).UTC().AppendFormat(append(b, `,"expiresAt":"`...), time.RFC3339Nano)
 	b = append(b, `","unconfirmed":false,"class":"","group":"","owner":"","stranded":false,"revision":"`...)
-	b = append(strconv.AppendInt(b, t.now.UnixMicro(), 10), `"},"expiresIn":"`...)
+	if b = strconv.AppendInt(b, t.now.UnixMicro(), 10); op == extending {
+		return append(b, `"}}`...)
+	}
+	b = append(b, `"},"expiresIn":"`...)
 	return append(strconv.AppendUint(b, seconds, 10), `s"}`...)
 }
 

@@ -37,8 +37,8 @@ type reservation struct {
 
 // route is a path's links, and their names as an answer shows them.
 type route struct {
-	links       [hops]int
-	proto, json []byte
+	links             [hops]int
+	name, proto, json []byte
 }
 
 // table decides, and logs what it has decided.
@@ -66,7 +66,7 @@ func newTable(file string) *table {
 			names[hop] = fmt.Sprintf("link-%02d", r.links[hop])
 			r.proto = appendBytes(r.proto, linksField, []byte(names[hop]))
 		}
-		r.json = []byte(strings.Join(names, `","`))
+		r.name, r.json = fmt.Appendf(nil, "path-%02d", path), []byte(strings.Join(names, `","`))
 	}
 	return t
 }
@@ -84,6 +84,14 @@ func (t *table) reserve(id, path []byte, kbps, seconds uint64) reservation {
 	t.live[[idBytes]byte(id)] = r
 	t.unsaved = append(append(t.unsaved, '+', r.path), id...)
 	t.unsaved = bigEndian.AppendUint64(bigEndian.AppendUint32(t.unsaved, r.kbps), uint64(r.expires))
+	return r
+}
+
+func (t *table) extend(id []byte, seconds uint64) reservation {
+	r := t.live[[idBytes]byte(id)]
+	r.expires = max(r.expires, t.now.UnixNano()+int64(seconds)*1e9)
+	t.live[[idBytes]byte(id)] = r
+	t.unsaved = bigEndian.AppendUint64(append(append(t.unsaved, '>'), id...), uint64(r.expires))
 	return r
 }
 

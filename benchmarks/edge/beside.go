@@ -37,7 +37,7 @@ func beside(ctx context.Context, o options) error {
 	}
 	var sites []*site
 	var contenders []contender
-	o.tls = true
+	o.tls = !o.plain
 	for binary := range strings.SplitSeq(o.binary, ",") {
 		own := o
 		own.binary, o.port = binary, o.port+2*edges
@@ -57,15 +57,19 @@ func beside(ctx context.Context, o options) error {
 		defer stop()
 		contenders = append(contenders, floor)
 	}
-	fmt.Println("µs of the core for a reserve and its release, and that over the last column's. Then pairs a second, or a reserve's p99 and longest in ms.")
-	fmt.Printf("%-16s", "")
+	fmt.Println("µs of the core for two calls, and that over the last column's. Then pairs of calls a second, or a decision's p99 and longest in ms.")
+	fmt.Printf("%-25s", "")
 	for _, c := range contenders {
 		fmt.Printf(" | %-23.23s", c.name)
 	}
 	fmt.Println()
 	for _, rate := range append([]int{saturated}, o.rates...) {
 		for transport := range strings.SplitSeq(string(o.transport), ",") {
-			if load := (churn{transport: bench.Transport(transport), rate: rate, clients: o.clients, live: o.live}); !o.skips(load.name()) {
+			for name := range strings.SplitSeq(o.mixes, ",") {
+				load := churn{transport: bench.Transport(transport), mix: mix(name), rate: rate, clients: o.clients, live: o.live}
+				if o.skips(load.name()) {
+					continue
+				}
 				if err := compare(ctx, contenders, load, o.window); err != nil {
 					return err
 				}
@@ -82,8 +86,11 @@ func beside(ctx context.Context, o options) error {
 
 // startFloor borrows a site's folder and certificate.
 func startFloor(ctx context.Context, o options, s *site) (_ contender, stop func(), _ error) {
-	p := exec.CommandContext(ctx, "taskset", "-c", strconv.Itoa(o.core), o.floor,
-		"-port", strconv.Itoa(o.port), "-node", s.nodeFolder(0), "-log", filepath.Join(s.folder, "floor.log"))
+	p := exec.CommandContext(ctx, "taskset", "-c", strconv.Itoa(o.core), o.floor, "-port", strconv.Itoa(o.port), "-log", filepath.Join(s.folder, "floor.log"))
+	scheme := "http://"
+	if o.tls {
+		scheme, p.Args = "https://", append(p.Args, "-node", s.nodeFolder(0))
+	}
 	p.Stderr = os.Stderr
 	if err := p.Start(); err != nil {
 		return contender{}, nil, err
@@ -97,11 +104,14 @@ func startFloor(ctx context.Context, o options, s *site) (_ contender, stop func
 	if err != nil {
 		stop()
 	}
-	return contender{"floor", p.Process.Pid, "https://" + address, s.caller}, stop, err
+	return contender{"floor", p.Process.Pid, scheme + address, s.caller}, stop, err
 }
 
 // compare prints one row.
 func compare(ctx context.Context, contenders []contender, load churn, window time.Duration) error {
+	if _, known := renewalsIn[load.mix]; !known {
+		return fmt.Errorf("there is no mix %q", load.mix)
+	}
 	from := time.Now().Add(warmUp + longestHold)
 	until := from.Add(window)
 	runs, costs := make([]*churning, len(contenders)), make([]float64, len(contenders))
@@ -121,7 +131,7 @@ func compare(ctx context.Context, contenders []contender, load churn, window tim
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	fmt.Printf("%-9s %-6s", load.name(), load.transport)
+	fmt.Printf("%-9s %-6s %-8s", load.name(), load.transport, load.mix)
 	for i, r := range runs {
 		fmt.Printf(" | %6.1f %4.2f", costs[i], costs[i]/costs[len(costs)-1])
 		if took := r.took.h.Summary(); load.rate == saturated {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/lab/bench"
@@ -25,10 +26,25 @@ const (
 	singleCallers = 64
 )
 
+// mix says what happens between a reserve and its release.
+type mix string
+
+const (
+	pairs    mix = "pairs"
+	renewals mix = "renewals"
+	hot      mix = "hot" // All callers of a client renew the same few reservations.
+)
+
+var renewalsIn = map[mix]int{pairs: 0, renewals: 6, hot: 6}
+
+const hotIDs = 4
+
 // churn is a load of reserves that are drawn like a trace's, each of which is later released.
 type churn struct {
-	transport           bench.Transport
-	rate, clients, live int // A load that has a rate has one client, and as many live as its holds make.
+	transport bench.Transport
+	mix       mix
+	// A load that has a rate has one client, and as many live as its holds make. In any mix it makes twice that many calls a second.
+	rate, clients, live int
 }
 
 func (c churn) name() string {
@@ -43,7 +59,7 @@ type churning struct {
 	churn
 	from, until time.Time
 	answers     atomic.Int64
-	took        timings // Only a load that has a rate times its reserves.
+	took        timings // Only a load that has a rate times its reserves and renewals.
 }
 
 func (c *churning) run(ctx context.Context, server contender) error {
@@ -58,13 +74,31 @@ func (c *churning) run(ctx context.Context, server contender) error {
 }
 
 func (c *churning) pace(s *sender) error {
-	sessions := newSessions(rand.Uint64())
-	return s.pace(s.ctx, c.rate, c.until, func(s *sender, _ int, due time.Time) {
-		c.reserve(s, sessions, func(id string, hold time.Duration) {
-			if due.After(c.from) {
-				c.took.add(time.Since(due))
+	sessions, renewals := newSessions(rand.Uint64()), renewalsIn[c.mix]
+	renewed, end := c.heat(s)
+	defer end()
+	timed := func(due time.Time) {
+		if due.After(c.from) && due.Before(c.until) {
+			c.took.add(time.Since(due))
+		}
+	}
+	var keep func(id string, gap time.Duration, left int)
+	keep = func(id string, gap time.Duration, left int) {
+		s.later(min(gap, time.Until(c.until)+warmUp/10), func() {
+			if sent := time.Now(); left > 0 && sent.Before(c.until) {
+				c.renew(s, renewed(id), func() {
+					timed(sent)
+					keep(id, gap, left-1)
+				})
+			} else {
+				c.release(s, id, func() {})
 			}
-			s.later(min(hold, time.Until(c.until)+warmUp/10), func() { c.release(s, id, func() {}) })
+		})
+	}
+	return s.pace(s.ctx, 2*c.rate/(2+renewals), c.until, func(s *sender, _ int, due time.Time) {
+		c.reserve(s, sessions, func(id string, hold time.Duration) {
+			timed(due)
+			keep(id, hold/time.Duration(1+renewals), renewals)
 		})
 	})
 }
@@ -74,6 +108,9 @@ func (c *churning) saturate(s *sender) error {
 	if c.transport == bench.Stream {
 		callers = streamCallers
 	}
+	renewals := renewalsIn[c.mix]
+	renewed, end := c.heat(s)
+	defer end()
 	for range callers {
 		sessions, most := newSessions(rand.Uint64()), c.live/(c.clients*callers)
 		var held []string
@@ -81,6 +118,8 @@ func (c *churning) saturate(s *sender) error {
 		next = func() {
 			over := time.Now().After(c.until)
 			switch {
+			case !over && len(held) > 0 && sessions.random.IntN(2+renewals) < renewals:
+				c.renew(s, renewed(held[sessions.random.IntN(len(held))]), next)
 			case !over && len(held) <= sessions.random.IntN(2*most+1):
 				c.reserve(s, sessions, func(id string, _ time.Duration) {
 					held = append(held, id)
@@ -96,6 +135,39 @@ func (c *churning) saturate(s *sender) error {
 		next()
 	}
 	return nil
+}
+
+// heat places the hot mix's reservations. It returns which id is renewed in place of a caller's own, and a function that releases them after all other calls.
+func (c *churning) heat(s *sender) (renewed func(id string) string, end func()) {
+	if c.mix != hot {
+		return func(id string) string { return id }, func() {}
+	}
+	ids, sessions := make([]string, hotIDs), newSessions(rand.Uint64())
+	for i := range ids {
+		c.reserve(s, sessions, func(id string, _ time.Duration) { ids[i] = id })
+	}
+	s.unanswered.Wait()
+	return func(string) string { return ids[rand.IntN(hotIDs)] }, func() {
+		s.unanswered.Wait()
+		for _, id := range ids {
+			c.release(s, id, func() {})
+		}
+	}
+}
+
+// renew asks for more than any session's first ttl, so that each renewal moves the expiry and must be saved.
+func (c *churning) renew(s *sender, id string, then func()) {
+	const ttl = 3 * time.Hour
+	asked := &v1.ExtendRequest{Id: id, Until: &v1.ExtendRequest_Ttl{Ttl: durationpb.New(ttl)}}
+	s.submit(&v1.Operation{Call: &v1.Operation_Extend{Extend: asked}}, func(r *v1.Result) bool {
+		got := r.GetAdmitted()
+		right := got.GetId() == id && len(got.Links) == hops && (time.Until(got.ExpiresAt.AsTime())-ttl).Abs() < time.Minute
+		if right {
+			c.count()
+			then()
+		}
+		return right
+	})
 }
 
 func (c *churning) reserve(s *sender, from sessions, then func(id string, hold time.Duration)) {

@@ -33,6 +33,8 @@ type options struct {
 	binary, dir   string
 	floor         string
 	tls           bool // Only a site can have it.
+	plain         bool
+	mixes         string
 	core, port    int
 	transport     bench.Transport
 	clients, live int
@@ -63,7 +65,7 @@ const usage = `Usage: edge -binary HEADROOM [flags] EXPERIMENT
 
   top        the highest rate of reserves, each later released, with p99 within 5 ms
   cost       the processor time of a plain reserve and its release, in batches
-  beside     that time through each transport under TLS, saturated and at each rate, for several builds and the floor at once
+  beside     that time through each transport, saturated and at each rate, for several builds and the floor at once
   calls      Get, Extend, Modify, List, compaction and a mass expiry, and the admits beside them
   features   classes, groups, options, owners, wait and events, each through each transport
   restart    from kill -9 to the first admit, and the admits after it
@@ -91,6 +93,8 @@ func main() {
 	var o options
 	flag.StringVar(&o.binary, "binary", "", "the headroom program; beside takes a list")
 	flag.StringVar(&o.floor, "floor", "", "beside: the program built from benchmarks/cpufloor")
+	flag.BoolVar(&o.plain, "plain", false, "beside: use neither TLS nor tokens")
+	flag.StringVar(&o.mixes, "mixes", string(pairs), "beside: a list of pairs, renewals (six between a reserve and its release) and hot (the same, on a few ids)")
 	flag.StringVar(&o.dir, "dir", os.TempDir(), "where the data goes; it must be a real disk")
 	flag.BoolVar(&o.trust, "trust", false, "set trust_disk for every edge")
 	flag.BoolVar(&o.noTenants, "no-tenants", false, "tenants: give both callers tokens of the default tenant, as a release without tenants needs")
