@@ -82,6 +82,9 @@ func (l *Ledger) setLimits(limits []Limit) (added []*Link) {
 		if len(copies) > 0 {
 			l.raise(c, copies, c.Deadline, c)
 		}
+		for _, m := range copies {
+			c.Totals[c.openTotal(m.Link)].Long = c.Total(l.Link(m.Link).Of).Long
+		}
 	}
 	return added
 }

@@ -51,6 +51,10 @@ func (l *Ledger) perform(op Op) bool {
 		return l.list(op.List)
 	case op.Reclaim != nil:
 		return l.reclaim(op.Reclaim)
+	case op.Allow != nil:
+		return l.allow(op.Allow)
+	case op.Shrink != nil:
+		return l.shrinkAccount(op.Shrink)
 	case op.Lapse != nil:
 		return l.lapse(*op.Lapse)
 	case op.Attest != nil:
@@ -114,7 +118,13 @@ func (l *Ledger) renew(r *Renew) bool {
 		return false
 	}
 	a.Mark.Pos, a.Renewed = max(a.Mark.Pos, r.Caller.Pos), r.Term.Now
-	return l.raise(&a.Charge, nil, l.deadline(r.Term), fromPool)
+	return l.putOff(a, r.Term)
+}
+
+func (l *Ledger) putOff(a *Account, t Term) bool {
+	ok := l.raise(&a.Charge, nil, l.deadline(t), fromPool)
+	l.putOffSoon(&a.Charge, t)
+	return ok
 }
 
 func (l *Ledger) deadline(t Term) Deadline {
@@ -140,11 +150,11 @@ func (l *Ledger) checkIn(c *CheckIn) bool {
 	case a.Mark.Incarnation != r.Mark.Incarnation:
 		l.fence(a)
 	}
-	a.Mark, a.Open, a.Renewed = r.Mark, true, c.Term.Now
+	a.Mark, a.Open, a.Renewed, a.ShrankAt = r.Mark, true, c.Term.Now, 0
 	l.withdrawOffer(c.Node)
 	l.Bequests, l.FirstForfeits = slices.DeleteFunc(l.Bequests, about(c.Node)), slices.DeleteFunc(l.FirstForfeits, about(c.Node))
 	l.Forfeited = slices.DeleteFunc(l.Forfeited, func(n unit.NodeID) bool { return n == c.Node })
-	return l.raise(&a.Charge, nil, l.deadline(c.Term), fromPool)
+	return l.putOff(a, c.Term)
 }
 
 // endEpoch empties an account, whose totals then start from zero.
@@ -152,14 +162,14 @@ func (l *Ledger) endEpoch(a *Account, why evidence) bool {
 	if !l.empty(&a.Charge, why) {
 		return false
 	}
-	a.Totals, a.Open = nil, false
+	a.Totals, a.Open, a.Soon, a.ShrankAt = nil, false, Deadline{}, 0
 	a.Epoch++
 	return true
 }
 
 func (l *Ledger) reclaim(r *Reclaim) bool {
 	a := l.Account(r.Node)
-	return a != nil && a.Open && a.Deadline.Horizon == r.Horizon && l.endEpoch(a, evidence{kind: expired, now: r.Now})
+	return a != nil && a.Holds() && a.Deadline.Horizon == r.Horizon && l.endEpoch(a, evidence{kind: expired, now: r.Now})
 }
 
 func (l *Ledger) order(next *wire.Order) bool {

@@ -28,6 +28,8 @@ type Charge struct {
 
 	// Renewed is when the incarnation last asked for a horizon, or zero. It is only shown to operators.
 	Renewed unit.Time `pb:"5"`
+
+	Soon Deadline `pb:"80" since:"8"` // See short.go. It is zero without short_ttl.
 }
 
 // Total is the running totals of one charge on one link.
@@ -35,6 +37,8 @@ type Total struct {
 	Link     unit.LinkID `pb:"1"`
 	Granted  unit.Kbps   `pb:"2"`
 	Returned unit.Kbps   `pb:"3"`
+
+	Long wire.Allowance `pb:"80" since:"8"`
 }
 
 // Quota is the amount of the charge, which for a fence may be wire.Unknown.
@@ -50,6 +54,15 @@ func (c *Charge) Total(link unit.LinkID) Total {
 
 func (c *Charge) findTotal(link unit.LinkID) (int, bool) {
 	return slices.BinarySearchFunc(c.Totals, link, func(t Total, id unit.LinkID) int { return cmp.Compare(t.Link, id) })
+}
+
+// openTotal returns the place of a link's totals, which it adds if need be.
+func (c *Charge) openTotal(link unit.LinkID) int {
+	i, ok := c.findTotal(link)
+	if !ok {
+		c.Totals = slices.Insert(c.Totals, i, Total{Link: link})
+	}
+	return i
 }
 
 // amounts lists what a function makes of each amount of the charge, and leaves out the zeros.
@@ -89,10 +102,7 @@ func (l *Ledger) raise(c *Charge, more []wire.Amount, until Deadline, cover *Cha
 		}
 	}
 	for _, m := range more {
-		i, ok := c.findTotal(m.Link)
-		if !ok {
-			c.Totals = slices.Insert(c.Totals, i, Total{Link: m.Link})
-		}
+		i := c.openTotal(m.Link)
 		t := c.Totals[i]
 		t.Granted += m.Kbps
 		l.book(c, i, t, cover == fromPool)
@@ -105,7 +115,7 @@ func (l *Ledger) raise(c *Charge, more []wire.Amount, until Deadline, cover *Cha
 // evidence is why less than a charge is needed.
 type evidence struct {
 	kind evidenceKind
-	now  unit.Time // For expired: the true time is no earlier.
+	now  unit.Time // For expired and outlived: the true time is no earlier.
 }
 
 type evidenceKind uint8
@@ -114,12 +124,16 @@ const (
 	returned evidenceKind = iota // The account's run has given it up, after syncing the releases behind it.
 	closed                       // The account's run has sealed its log, and no other has followed.
 	expired                      // The deadline has passed.
+	outlived                     // The short deadline has passed, and the long allowances stay.
 	attested                     // An operator has given their word about this charge.
 	moved                        // Another charge of the edge has been raised to cover what is live.
 )
 
 // holds checks what the ledger can of some evidence.
 func (l *Ledger) holds(why evidence, c *Charge) bool {
+	if why.kind == outlived {
+		return c.Soon.Left(why.now, l.Stopwatch) <= 0
+	}
 	return why.kind != expired || c.Deadline.Left(why.now, l.Stopwatch) <= 0
 }
 
@@ -210,7 +224,7 @@ func (l *Ledger) Audit() error {
 	}
 	for c := range l.charges {
 		for i, t := range c.Totals {
-			if sums[t.Link] == nil || t.Quota() < 0 || i > 0 && c.Totals[i-1].Link >= t.Link {
+			if sums[t.Link] == nil || t.Quota() < 0 || t.Long.Kbps() < 0 || i > 0 && c.Totals[i-1].Link >= t.Link {
 				return fmt.Errorf("node %d has the impossible total %+v", c.Node, t)
 			}
 			sums[t.Link].count(c, t, +1)

@@ -70,7 +70,7 @@ func (l *Ledger) forfeit(f *Forfeit) bool {
 	if a == nil && f.Epoch != 0 || a != nil && a.Epoch != f.Epoch {
 		return false
 	}
-	if a != nil && a.Open {
+	if a != nil && a.Holds() {
 		l.endEpoch(a, evidence{kind: attested})
 	}
 	l.dropFencesOf(f.Node)

@@ -47,6 +47,7 @@ func (l *Ledger) fill(f *Fence, of *Charge, held []wire.Amount) {
 	if len(held) > 0 {
 		f.Charge = Charge{Node: of.Node, Fence: true, Renewed: of.Renewed}
 		l.raise(&f.Charge, held, of.Deadline, of)
+		f.copyAllowances(of)
 		_, end := l.findFences(f.Node)
 		l.Fences = slices.Insert(l.Fences, end, f)
 	}
@@ -101,7 +102,7 @@ func (l *Ledger) declare(a *Account, c *CheckIn) {
 
 func (l *Ledger) lapse(due Lapse) (changed bool) {
 	for _, f := range slices.Clone(l.FencesOf(due.Node)) {
-		changed = l.dropFence(f, evidence{kind: expired, now: due.Now}) || changed
+		changed = l.lapseFence(f, due.Now) || changed
 	}
 	return changed
 }
@@ -124,6 +125,7 @@ func (l *Ledger) attest(w *Attestation) (changed bool) {
 			changed = len(spare) > 0 && l.lower(&f.Charge, spare, f.Deadline, evidence{kind: attested}) || changed
 		default:
 			l.splitOff(f, w.Strays)
+			a.takeAllowances(f)
 			l.raise(&a.Charge, f.amounts(whole), a.Deadline, &f.Charge)
 			l.dropFence(f, evidence{kind: attested})
 			changed = true
@@ -152,6 +154,7 @@ func (l *Ledger) keep(c Caller) bool {
 	if len(kept) > 0 {
 		until = f.Deadline
 	}
+	a.takeAllowances(f)
 	l.dropFence(f, evidence{kind: moved})
 	return l.raise(&a.Charge, kept, until, fromPool)
 }

@@ -120,6 +120,9 @@ type Account struct {
 	Epoch  unit.Epoch `pb:"2"`
 	Mark   unit.Mark  `pb:"3"` // This run checked in last, and its log had got this far.
 	Open   bool       `pb:"4"` // False from a reclaim until the next check-in.
+
+	// ShrankAt is the short horizon that has ended the last epoch, until the next check-in or the last deadline.
+	ShrankAt unit.Time `pb:"80" since:"8"`
 }
 
 // Fence is the charge for an incarnation that has ended.

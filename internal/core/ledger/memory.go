@@ -9,11 +9,13 @@ import (
 // This file lets a ledger be shown to have forgotten what it once held, as when its members' disks were put back.
 // It is then void for good, since nobody can say what else it has forgotten. Only a refounding goes on from there.
 
-// promisee returns the edge that an operation gives a run, quota or time.
+// promisee returns the edge that an operation gives a run, quota, an allowance or time.
 func (op *Op) promisee() (edge unit.NodeID, promises bool) {
 	switch {
 	case op.Grant != nil:
 		return op.Grant.Caller.Node, true
+	case op.Allow != nil:
+		return op.Allow.Caller.Node, true
 	case op.Renew != nil:
 		return op.Renew.Caller.Node, true
 	case op.CheckIn != nil:

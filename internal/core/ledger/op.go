@@ -40,6 +40,9 @@ type Op struct {
 	Restate    *Ledger          `pb:"23"` // Become this ledger. It stands for an entry of an earlier release, whose rules are gone.
 
 	SetSecret *proof.Secret `pb:"24" since:"6"`
+
+	Allow  *Allow   `pb:"80" since:"8"`
+	Shrink *Reclaim `pb:"81" since:"8"` // Its Horizon is the short one.
 }
 
 // Caller is the run that an operation is for. Operations for any but an account's current
@@ -62,6 +65,8 @@ type Transfer struct {
 type Term struct {
 	Now    unit.Time     `pb:"1"`
 	Length time.Duration `pb:"2"`
+
+	Short time.Duration `pb:"80" since:"8"` // This is the length to the short horizon, or zero without short_ttl.
 }
 
 // Renew raises a horizon.
@@ -87,7 +92,7 @@ type Reclaim struct {
 	Now     unit.Time   `pb:"3"`
 }
 
-// Lapse ends those of an edge's fences whose deadline has passed.
+// Lapse ends those of an edge's fences whose deadline has passed, and shrinks those whose short one has.
 type Lapse struct {
 	Node unit.NodeID `pb:"1"`
 	Now  unit.Time   `pb:"2"`

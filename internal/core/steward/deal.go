@@ -181,6 +181,7 @@ func (l *leader) hearLine(now unit.Mono, s *session, a *ledger.Account, line *wi
 	if t == nil {
 		return
 	}
+	l.hearAllowance(s, t, a, line)
 	if line.Returned > a.Total(line.Link).Returned {
 		l.do(ledger.Op{Return: &ledger.Transfer{Caller: s.caller, Link: line.Link, Total: line.Returned}})
 	} else if !fresh {
@@ -291,7 +292,7 @@ func (s *holder) line(a *ledger.Account) wire.StatementLine {
 	s.allocation.toldEarly = s.allocation.toldEarly || link.Draining() != s.allocation.draining
 	total := a.Total(link.ID)
 	l := wire.StatementLine{
-		Link: total.Link, Granted: total.Granted, Returned: total.Returned, Overfull: s.allocation.overfull,
+		Link: total.Link, Granted: total.Granted, Returned: total.Returned, Long: total.Long, Overfull: s.allocation.overfull,
 		Draining: link.Draining(), Urgent: s.urgent || s.recalled, Advice: s.advice, Relief: s.relief, UpTo: s.returner.Turns,
 	}
 	s.pending, s.urgent, s.recalled = false, false, l.Urgent

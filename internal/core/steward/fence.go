@@ -57,7 +57,13 @@ func (l *leader) outlastsFence(node unit.NodeID, expiry unit.Time) bool {
 }
 
 func (l *leader) lapseFences(s *session) {
-	if slices.ContainsFunc(l.ahead.FencesOf(s.node), func(f *ledger.Fence) bool { return l.passed(f.Deadline) }) {
+	fences := l.ahead.FencesOf(s.node)
+	shrinks := slices.ContainsFunc(fences, func(f *ledger.Fence) bool { return f.Shrinks() && l.passed(f.Soon) })
+	if shrinks && s.inTouch { // Only a full statement has the new amounts.
+		s.end.Restart()
+		l.list(s)
+	}
+	if shrinks || slices.ContainsFunc(fences, func(f *ledger.Fence) bool { return l.passed(f.Deadline) }) {
 		l.tick()
 		l.free(ledger.Op{Lapse: &ledger.Lapse{Node: s.node, Now: l.site.Clock.Earliest()}})
 	}
@@ -69,7 +75,7 @@ func (l *leader) describeFences(a *ledger.Account, withAmounts bool) (list []wir
 		if f.Stray {
 			continue
 		}
-		told := wire.Fence{Name: f.Name, Until: f.Deadline.Horizon, Renewed: f.Renewed}
+		told := wire.Fence{Name: f.Name, Until: f.Deadline.Horizon, Renewed: f.Renewed, Soon: f.ShrinksAt()}
 		if withAmounts {
 			for _, t := range f.Totals {
 				told.Lines = append(told.Lines, wire.FenceLine{Link: t.Link, Kbps: t.Quota()})

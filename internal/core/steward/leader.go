@@ -197,7 +197,11 @@ func (l *leader) noteDeferral(until unit.Mono) {
 
 // horizon is the term that a horizon set now should have.
 func (l *leader) horizon() ledger.Term {
-	return ledger.Term{Now: l.site.Clock.Now(), Length: l.plan.MaxTTL + l.plan.Lease}
+	term := ledger.Term{Now: l.site.Clock.Now(), Length: l.plan.MaxTTL + l.plan.Lease}
+	if l.plan.ShortTTL > 0 {
+		term.Short = l.plan.ShortTTL + l.plan.Lease
+	}
+	return term
 }
 
 // horizonCovering is horizon for an edge whose reservations may have been made under a longer max_ttl.

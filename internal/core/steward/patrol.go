@@ -59,9 +59,10 @@ func (l *leader) visit(s *session) (waiting bool) {
 	if s.inTouch && now.Sub(s.heardAt) > 2*l.plan.Renewal()+time.Second {
 		l.loseTouch(s)
 	}
-	if a := l.ahead.Account(s.node); a != nil && a.Open {
+	if a := l.ahead.Account(s.node); a != nil && a.Holds() {
 		waiting = !s.inTouch
 		l.reclaim(s, a)
+		l.shrink(s, a)
 		l.keep(s)
 	}
 	if !s.inTouch && (now >= s.announceAt || now < l.hurriedUntil) && int(s.node) < len(l.plan.Nodes) && l.plan.Nodes[s.node].State != plan.Retired {

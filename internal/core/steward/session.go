@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"cmp"
 	"slices"
 
 	"headroom/internal/core/exchange"
@@ -86,7 +87,7 @@ func (l *leader) sendStanding(s *session) { l.send(s, l.standing(s)) }
 func (l *leader) standing(s *session) *wire.Standing {
 	m := &wire.Standing{Group: l.name, Term: l.term, Voters: slices.Clone(l.group.Voters()), Newest: l.ahead.Newest(s.node), DistrustedIn: l.site.Plan.Distrusts(s.node)}
 	if a := l.ahead.Account(s.node); a != nil {
-		m.Epoch, m.Mark, m.Open, m.Horizon = a.Epoch, a.Mark, a.Open, a.Deadline.Horizon
+		m.Epoch, m.Mark, m.Open, m.Horizon = a.Epoch, a.Mark, a.Open, cmp.Or(a.ShrankAt, a.Deadline.Horizon)
 		if s.caller.Run == a.Mark.Run {
 			m.Heard = s.caller.Pos
 		}
@@ -159,7 +160,7 @@ func (l *leader) hear(s *session, m *wire.Report) {
 		l.endFencesOf(s, m.EndFences)
 	}
 	term, renews := l.horizon(), m.Header.Urgent || m.Header.Full // A full report follows each new plan, whose term may be longer.
-	if renews && l.site.Clock.Trusted() && term.Now.Add(term.Length).Sub(a.Deadline.Horizon) >= l.plan.Renewal()/2 && (!l.withholds(s.node) || a.Empty()) {
+	if renews && l.site.Clock.Trusted() && l.needsRenewal(a, term) && (!l.withholds(s.node) || a.Empty()) {
 		l.tick()
 		l.do(ledger.Op{Renew: &ledger.Renew{Caller: c, Term: term}})
 		s.news = s.news || !m.Header.Urgent
@@ -233,6 +234,9 @@ func (l *leader) sendStatement(now unit.Mono, s *session, further bool) {
 	}
 	if l.plan.Allows(plan.GrowthFeatures) {
 		m.Lasts = max(1, a.Deadline.Stopwatch-l.stopwatch())
+	}
+	if m.Soon = a.Soon.Horizon; m.Soon != 0 {
+		m.SoonLasts = a.Soon.Stopwatch - l.stopwatch()
 	}
 	if further {
 		m.Header = s.end.NextPage(now)

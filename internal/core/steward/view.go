@@ -64,6 +64,7 @@ func (l *leader) viewDetours(links map[unit.LinkID]*view.Link) {
 func viewFence(f *ledger.Fence, links map[unit.LinkID]*view.Link) {
 	for _, t := range f.Totals {
 		h := view.Holder{Node: f.Node, Quota: t.Quota(), Fence: true, Incarnation: f.Name, Horizon: f.Deadline.Horizon}
+		viewBrief(&h, &f.Charge, t.Link)
 		if h.Quota == wire.Unknown {
 			h.Quota, h.Unowned = 0, true
 		}
@@ -73,8 +74,14 @@ func viewFence(f *ledger.Fence, links map[unit.LinkID]*view.Link) {
 	}
 }
 
+func viewBrief(h *view.Holder, c *ledger.Charge, link unit.LinkID) {
+	if brief := h.Quota - c.Lasting(link); brief > 0 {
+		h.Brief, h.Soon = brief, c.Soon.Horizon
+	}
+}
+
 func (s *Steward) viewAccount(a *ledger.Account, links map[unit.LinkID]*view.Link, holders bool) view.Standing {
-	v := view.Standing{Node: a.Node, Epoch: a.Epoch, Heard: a.Mark, Horizon: a.Deadline.Horizon, Fenced: slices.ContainsFunc(s.committed.FencesOf(a.Node), func(f *ledger.Fence) bool { return f.Name != wire.BeforeRefounding && !f.Stray })}
+	v := view.Standing{Node: a.Node, Epoch: a.Epoch, Heard: a.Mark, Horizon: a.Deadline.Horizon, Soon: a.ShrinksAt(), Fenced: slices.ContainsFunc(s.committed.FencesOf(a.Node), func(f *ledger.Fence) bool { return f.Name != wire.BeforeRefounding && !f.Stray })}
 	var talk *session
 	if s.leader != nil {
 		talk = s.leader.sessions[a.Node]
@@ -98,6 +105,7 @@ func (s *Steward) viewAccount(a *ledger.Account, links map[unit.LinkID]*view.Lin
 			k.Reserved += h.Reserved
 		}
 		if holders && h.Quota > 0 {
+			viewBrief(&h, &a.Charge, t.Link)
 			k.Holders = append(k.Holders, h)
 		}
 	}

@@ -35,6 +35,8 @@ type Account struct {
 	Fenced    bool           `pb:"7"` // The steward still holds a fence for this edge.
 	Links     []Share        `pb:"8"`
 	Limits    []Share        `pb:"9"` // These are the shares of class limits, by the limits' ids.
+
+	Soon unit.Time `pb:"80" since:"8"` // This is the short horizon, or zero.
 }
 
 // Fence is what an edge's stewards hold for one of its earlier incarnations.
@@ -44,6 +46,8 @@ type Fence struct {
 	LastHeard  unit.Time          `pb:"3"` // The incarnation last renewed its horizon at about this time. It is zero if nobody knows.
 	RestoredTo unit.Time          `pb:"4"` // The log has the incarnation's records up to this time. It is zero if nobody knows.
 	Earlier    bool               `pb:"5"` // An earlier break than the last one made it, or a refounding that followed such a break.
+
+	Soon unit.Time `pb:"80" since:"8"` // All but its long allowances is freed by then. It is zero if no more will be freed before Until.
 }
 
 // Share is an edge's part of one link.
@@ -56,6 +60,8 @@ type Share struct {
 	Down   bool        `pb:"6"`
 
 	Excused unit.Kbps `pb:"-"` // So much of Used is left to a fence, and takes none of the slack.
+
+	LongSlack unit.Kbps `pb:"-"` // So much more could come to outlast the account's short horizon, if it has one.
 }
 
 // Backup is how far one backup has copied an edge's log.
@@ -125,6 +131,10 @@ type Holder struct {
 	Incarnation unit.IncarnationID `pb:"6"` // This is the name of a fence.
 	Silent      bool               `pb:"7"` // Only a leader knows this.
 	Horizon     unit.Time          `pb:"8"` // The quota returns to the pool soon after this, unless the edge reports.
+
+	// So much of the Quota returns already after an earlier time. Both are zero if none does.
+	Brief unit.Kbps `pb:"80" since:"8"`
+	Soon  unit.Time `pb:"81" since:"8"`
 }
 
 // Standing is an account as its steward sees it.
@@ -139,4 +149,6 @@ type Standing struct {
 	Closed    bool          `pb:"8"`  // The edge's last run stopped cleanly.
 	SilentFor time.Duration `pb:"9"`  // A leader last heard the edge this long ago. It is zero if it never has.
 	Condition Condition     `pb:"10"` // A leader heard this at the last renewal.
+
+	Soon unit.Time `pb:"80" since:"8"` // All but the long allowances returns soon after this. It is zero if nothing more returns before the Horizon.
 }

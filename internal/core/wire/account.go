@@ -58,7 +58,7 @@ type Standing struct {
 	Open      bool          `pb:"8"`
 	Closed    bool          `pb:"9"`  // The run has offered its slack.
 	Forfeited bool          `pb:"10"` // An operator has freed the quota, so the edge must end its reservations.
-	Horizon   unit.Time     `pb:"11"`
+	Horizon   unit.Time     `pb:"11"` // If the account is not Open, the room of whatever expires by then has been freed.
 
 	// Void means that the ledger has been shown to have forgotten something, so what it granted may be another's. No other field is then set.
 	Void bool `pb:"12"`
@@ -169,6 +169,8 @@ type Fence struct {
 	Until   unit.Time          `pb:"2"`
 	Renewed unit.Time          `pb:"3"` // The incarnation last renewed its horizon then. It is zero if that is not known.
 	Lines   []FenceLine        `pb:"4"` // Set only in a statement that is full, or that answers a FenceEnd.
+
+	Soon unit.Time `pb:"80" since:"8"` // It shrinks to its long allowances then. It is zero if it will not.
 }
 
 // FenceLine is a fence's amount on one link.
@@ -198,6 +200,8 @@ type ReportLine struct {
 
 	Restored *policy.Restored `pb:"10" since:"8"`
 	ByClass  []unit.Kbps      `pb:"11" since:"8"` // By rank, that class and those before it use so much. It is empty without classes.
+
+	Long Allowance `pb:"80" since:"8"` // The edge has lowered it by so much, and asks for so much to be added.
 }
 
 // Statement is what a steward tells a checked-in edge. All its totals are committed.
@@ -221,6 +225,10 @@ type Statement struct {
 	Lone    bool    `pb:"13"` // The leader is the only voter.
 
 	Lasts time.Duration `pb:"30" since:"8"` // The steward's stopwatch had so long to run to the horizon. It is at least 1, where it is set.
+
+	// Soon is the short horizon, or zero if there is none. SoonLasts is to that as Lasts is to the other.
+	Soon      unit.Time     `pb:"80" since:"8"`
+	SoonLasts time.Duration `pb:"81" since:"8"`
 }
 
 // StatementLine is a steward's news of one link.
@@ -239,6 +247,8 @@ type StatementLine struct {
 	// Overfull says that the link's use does not fit beside the detours, so the edge must take no more and return all slack.
 	// Unlike Draining, it leaves standbys and streams alone, and makes nobody give way.
 	Overfull bool `pb:"10" since:"8"`
+
+	Long Allowance `pb:"80" since:"8"`
 }
 
 func init() {

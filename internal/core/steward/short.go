@@ -1,0 +1,45 @@
+package steward
+
+import (
+	"headroom/internal/core/ledger"
+	"headroom/internal/core/wire"
+)
+
+// This file is the leader's part in short_ttl. ledger/short.go has the rules.
+
+// hearAllowance records what an edge has made of its allowance. It may spend a raise once a line has told it of that.
+func (l *leader) hearAllowance(s *session, t *allocation, a *ledger.Account, line *wire.ReportLine) {
+	was := a.Total(line.Link).Long
+	is := was.OrLater(line.Long)
+	if is == was || is.Raised > was.Raised && l.withholds(s.node) {
+		return
+	}
+	op := ledger.Op{Allow: &ledger.Allow{Caller: s.caller, Link: line.Link, Totals: is}}
+	if is.Raised == was.Raised {
+		l.doWithin(op, returnWait)
+	} else if l.do(op) {
+		l.mention(t.holder(s), false)
+	}
+}
+
+// needsRenewal reports whether a term would move either of an account's deadlines by enough to be worth an operation.
+func (l *leader) needsRenewal(a *ledger.Account, term ledger.Term) bool {
+	last := term.Now.Add(term.Length)
+	soon := term.Now.Add(term.Short)
+	if term.Short == 0 && a.Shrinks() {
+		return true
+	}
+	return last.Sub(a.Deadline.Horizon) >= l.plan.Renewal()/2 || term.Short > 0 && soon.Sub(a.Soon.Horizon) >= l.plan.Renewal()/2
+}
+
+// shrink frees all but the allowances of an edge that has let its short deadline pass.
+func (l *leader) shrink(s *session, a *ledger.Account) {
+	if !a.Open || !a.Shrinks() || !l.passed(a.Soon) {
+		return
+	}
+	l.tick()
+	if l.do(ledger.Op{Shrink: &ledger.Reclaim{Node: s.node, Horizon: a.Soon.Horizon, Now: l.site.Clock.Earliest()}}) {
+		l.site.Env.Note("reclaiming all but a silent edge's long allowance", "steward", l.name.Steward, "holder", s.node)
+		l.loseTouch(s)
+	}
+}
