@@ -1,11 +1,13 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -24,15 +26,31 @@ exec unshare --mount sh -c 'mount -t tmpfs none /sys/class && mkdir /sys/class/r
 	mount --bind "$0/boot_id" /proc/sys/kernel/random/boot_id && exec "$@"' '%s' '%s' "$@"
 `
 
-// withOwnKernel returns such a program, and the way to set what its next start reads.
-func withOwnKernel(t *testing.T) (program string, boot func(id, battery string)) {
+// runBattery keeps the seconds of the calendar in a file, until the test ends.
+func runBattery(t *testing.T, path string) {
+	t.Helper()
+	var ticking sync.WaitGroup
+	t.Cleanup(ticking.Wait)
+	ticking.Go(func() {
+		for t.Context().Err() == nil {
+			now := time.Now()
+			if err := errors.Join(os.WriteFile(path+".next", fmt.Appendln(nil, now.Unix()), 0o600), os.Rename(path+".next", path)); err != nil {
+				t.Error(err)
+			}
+			time.Sleep(time.Until(now.Truncate(time.Second).Add(time.Second)))
+		}
+	})
+}
+
+// withOwnKernel returns such a program, and the way to set the boot that its next start reads.
+func withOwnKernel(t *testing.T) (program string, boot func(id string)) {
 	t.Helper()
 	dir := t.TempDir()
-	boot = func(id, battery string) {
+	boot = func(id string) {
 		check(t, os.WriteFile(filepath.Join(dir, "boot_id"), []byte(id+"\n"), 0o600))
-		check(t, os.WriteFile(filepath.Join(dir, "since_epoch"), []byte(battery+"\n"), 0o600))
 	}
-	boot("first", "1000")
+	boot("first")
+	runBattery(t, filepath.Join(dir, "since_epoch"))
 	program = filepath.Join(dir, "headroom")
 	allow := noForks()
 	err := os.WriteFile(program, fmt.Appendf(nil, ownKernel, dir, binary), 0o700)
@@ -59,7 +77,7 @@ func TestOnlyATrustedBatteryClockFreesWhatExpiredInABlackout(t *testing.T) {
 			check(t, err)
 			s.do(workload.PowerOff, "e")
 			time.Sleep(time.Until(r.GetExpiresAt().AsTime()))
-			boot("second", "2000")
+			boot("second")
 			s.restart("e")
 
 			if trust {

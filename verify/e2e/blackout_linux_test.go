@@ -35,7 +35,7 @@ func TestViewersPassTheGateAtOnceAfterABlackout(t *testing.T) {
 
 	s.do(workload.PowerOff, "e")
 	time.Sleep(ttl)
-	boot("second", "2000")
+	boot("second")
 	s.restart("e")
 	eventually(t, func() error { return ask(cat, "id=cat&kbps=100", http.StatusNoContent) })
 

@@ -61,7 +61,8 @@ type Clock struct {
 	agreed agreement
 
 	adopted  bool // Peers have confirmed the origin.
-	borrowed bool // It came from them, and not from the wall clock.
+	borrowed bool // It came from them or from the battery clock, and not from the wall clock.
+	reckoned bool // The battery clock has stood in for them, and none has confirmed it since.
 	trusted  bool
 	leapt    bool // Only a leap of the wall clock, on which no peer has spoken yet, withholds trust.
 
@@ -75,6 +76,7 @@ type Clock struct {
 	counted origin // The count knows of every move of the time up to this one.
 	memo    Memo
 	meter   rateMeter
+	battery batteryReading // This is the latest.
 	pings
 }
 

@@ -46,6 +46,8 @@ type Count struct {
 	settledAt unit.Time
 
 	changes, measures uint64
+
+	downtime downtime
 }
 
 // gap is a stretch of time that this node's stopwatch did not run through.
@@ -69,6 +71,7 @@ func (k *Count) Measures() uint64 { return k.measures }
 // goOn continues the count of a log that was written by this stopwatch, and has every leap up to now.
 func (k *Count) goOn(log Account, now moment) {
 	k.leaps, k.ahead, k.gap, k.since = log.Leaps, 0, nil, tape{sightings: slices.Clone(log.Sightings)}
+	k.downtime = downtime{furthest: span{origin: now.time - unit.Time(now.mono)}}
 	if i := k.since.find(k.own); i >= 0 {
 		last := k.since.sightings[i]
 		gained := now.time.Sub(last.At) - now.mono.Sub(last.Reading.Shows) // A process that had run on would not have doubted its stopwatch either.
@@ -81,6 +84,8 @@ func (k *Count) goOn(log Account, now moment) {
 func (k *Count) reopen(log Account, now moment) {
 	k.leaps, k.ahead, k.since = log.Leaps, 0, tape{sightings: slices.Clone(log.Sightings)}
 	k.since.read(Reading{k.own, now.mono}, now.mono)
+	k.downtime = downtime{sightings: log.Sightings}
+	k.downtime.read(Reading{k.own, now.mono}, now.mono)
 	k.openGap(now)
 	k.setLast(leapTo(now.time, now.time.Sub(log.Reaches)))
 	k.measure(now)
@@ -114,6 +119,7 @@ func (k *Count) gain(by time.Duration, now moment) {
 // read takes a reading of another node's stopwatch, which has just arrived.
 func (k *Count) read(r Reading, now moment) {
 	k.since.read(r, now.mono)
+	k.downtime.read(r, now.mono)
 	if k.gap != nil {
 		k.gap.read(r, now.mono)
 		k.measure(now)

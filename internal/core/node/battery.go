@@ -12,7 +12,7 @@ func (n *Node) TrustsBattery() bool {
 	return self.TrustRTC && !self.StewardMachine
 }
 
-// ReadBattery takes what the machine's battery clock showed, in whole seconds, at some moment since the monotonic clock read asked.
+// ReadBattery takes what the machine's battery clock showed exactly, at some moment since the monotonic clock read asked.
 func (n *Node) ReadBattery(shows time.Duration, asked unit.Mono) {
 	if n.TrustsBattery() {
 		n.clock.ReadBattery(shows, asked)

@@ -55,7 +55,7 @@ func (c *Clock) Read() unit.Instant {
 
 // battery is what the battery clock shows. It runs through a loss of power and a freeze, drifts as the monotonic clock does, and nothing sets it.
 func (c *Clock) battery() time.Duration {
-	return (c.batteryAtFirst + c.world.now + c.world.now/million*time.Duration(c.Drift)).Truncate(time.Second)
+	return c.batteryAtFirst + c.world.now + c.world.now/million*time.Duration(c.Drift)
 }
 
 // when is the true time at which a timer rings that is set now for a monotonic reading.

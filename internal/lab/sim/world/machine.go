@@ -169,7 +169,7 @@ func (m *Machine) ring() {
 	}
 }
 
-// readBattery does as the daemon does, though only in a step that the process takes anyway.
+// readBattery does as the daemon does, though only in a step that the process takes anyway, and as if a second had just begun.
 func (m *Machine) readBattery() {
 	if m.world.now < m.Clock.batteryReadAt {
 		return
@@ -178,7 +178,7 @@ func (m *Machine) readBattery() {
 	if p, reads := m.Process.(interface {
 		ReadBattery(time.Duration, unit.Mono)
 	}); reads {
-		p.ReadBattery(m.Clock.battery(), m.Clock.Read().Mono)
+		p.ReadBattery(m.Clock.battery(), m.Clock.Read().Mono.Add(-clock.BatteryPoll))
 	}
 }
 

@@ -133,7 +133,7 @@ func (w *World) Add() *Machine {
 func (w *World) newMachine(id unit.NodeID) *Machine {
 	m := &Machine{ID: id, world: w}
 	m.Clock.world, m.Disk.machine = w, m
-	m.Clock.batteryAtFirst = 100*w.now + time.Duration(id)*1234*time.Millisecond // A machine that replaces another has a later one.
+	m.Clock.batteryAtFirst = time.Duration(Origin) + 100*w.now + time.Duration(id)*1234*time.Millisecond // A machine that replaces another has a later one.
 	return m
 }
 
