@@ -70,6 +70,7 @@ type Entry struct {
 	Began     unit.Time     // Zero if it is from a log that does not say.
 	Revision  call.Revision // Zero if it is from a log that has none. See Revised.
 	Asked     uint64        // A hash of the last Modify, if the edge needs one to know a repeat of it.
+	Sequence  call.Sequence // It is set if an Ensure made the entry, and Terms are then those of this sequence.
 	Hold      Hold
 	Stranded  bool  // The edge has recorded that it lies on a link that is down.
 	Covered   bool  // Only an entry that is on its way to or from a record has this. See Book.Covered.
@@ -100,6 +101,7 @@ type slot struct {
 	began     unit.Time
 	revision  call.Revision
 	asked     uint64
+	sequence  call.Sequence
 	route     Route
 	text      textRef // In a vacant slot it is the next vacant slot's number plus one.
 	textLen   uint16
@@ -111,7 +113,7 @@ type slot struct {
 
 func (b *Book) entry(s *slot) Entry {
 	return Entry{
-		Rate: s.rate, Route: s.route, Expires: s.expires, Terms: s.terms, Began: s.began, Revision: s.revision, Asked: s.asked,
+		Rate: s.rate, Route: s.route, Expires: s.expires, Terms: s.terms, Began: s.began, Revision: s.revision, Asked: s.asked, Sequence: s.sequence,
 		Stranded: s.stranded, GroupLen: s.groupLen, OwnerLen: s.ownerLen, TenantLen: s.tenantLen, Hold: b.holds.of(s.key),
 	}
 }
@@ -119,7 +121,7 @@ func (b *Book) entry(s *slot) Entry {
 func (s *slot) set(e Entry) {
 	s.rate, s.route, s.expires, s.terms = e.Rate, e.Route, e.Expires, e.Terms
 	s.began, s.stranded, s.groupLen, s.ownerLen = e.Began, e.Stranded, e.GroupLen, e.OwnerLen
-	s.revision, s.asked, s.tenantLen = e.Revision, e.Asked, e.TenantLen
+	s.revision, s.asked, s.sequence, s.tenantLen = e.Revision, e.Asked, e.Sequence, e.TenantLen
 }
 
 // Book is the table. It is not safe for concurrent use.
@@ -139,6 +141,8 @@ type Book struct {
 	expiry    dueHeap // It orders the blocks by their bounds.
 	dead      tombstones
 	holds     holds
+	bars      map[Key]Bar // Few tombstones have one.
+	sequenced int
 	latest    unit.Time // No entry has ever had a later expiry.
 	era       uint64    // It counts the calls of Unstate.
 	pacer     *work.Pacer
@@ -163,13 +167,13 @@ func (b *Book) Dead() int { return b.dead.count }
 // What an entry and a tombstone take of memory, apart from the text. Each includes a cell of the
 // index when that is at its emptiest.
 const (
-	entryMemory     = 108
+	entryMemory     = 116
 	tombstoneMemory = 48
 )
 
 // Memory is how many bytes the book's contents take. What has been vacated is not counted, since it is used again first.
 func (b *Book) Memory() int {
-	return Size{Live: b.live, TextBytes: b.texts.bytes(), Dead: b.dead.cells}.Memory() + len(b.holds)*holdMemory
+	return Size{Live: b.live, TextBytes: b.texts.bytes(), Dead: b.dead.cells + len(b.bars)*BarTombstones}.Memory() + len(b.holds)*holdMemory
 }
 
 // Vacant is how many bytes of the pages that a tenant's texts keep in use hold no text.
@@ -193,7 +197,8 @@ func (s Size) RecordBytes() (live, dead int) { return s.Live*putBytes + s.TextBy
 
 // RecordBytes is about how many bytes of records it takes to restate the live entries, and the tombstones.
 func (b *Book) RecordBytes() (live, dead int) {
-	return Size{Live: b.live, TextBytes: b.textBytes + len(b.holds)*holdBytes, Dead: b.Dead()}.RecordBytes()
+	live, dead = Size{Live: b.live, TextBytes: b.textBytes + len(b.holds)*holdBytes + b.sequenced*sequenceBytes, Dead: b.Dead()}.RecordBytes()
+	return live, dead + len(b.bars)*BarBytes
 }
 
 // locate returns k's place in the index, and what that holds: nowhere if k is unknown.
@@ -249,12 +254,14 @@ func put[T string | []byte](b *Book, k Key, text T, e Entry) {
 	if r == nowhere || r.dead() {
 		if r.dead() {
 			b.dead.cancel(n)
+			b.dropBar(k)
 		}
 		n = b.fillSlot()
 		b.index.set(p, liveRef(n))
 	} else if s := b.slots.At(n); s.groupLen|s.ownerLen|e.GroupLen|e.OwnerLen != 0 {
 		b.dropText(s)
 	} else { // The text is only the id, which is there already.
+		b.countSequence(s.sequence, e.Sequence)
 		s.set(e)
 		b.schedule(n, e.Expires)
 		b.state(n)
@@ -262,6 +269,7 @@ func put[T string | []byte](b *Book, k Key, text T, e Entry) {
 	}
 	s := b.slots.At(n)
 	s.key, s.text, s.textLen = k, b.texts.add(rackOf(&b.texts, TenantOf(text, &e)), len(text)), uint16(len(text))
+	b.countSequence(s.sequence, e.Sequence)
 	s.set(e)
 	b.schedule(n, e.Expires)
 	b.state(n)
@@ -323,6 +331,7 @@ func (b *Book) End(k Key, until unit.Time) {
 func (b *Book) Unend(k Key) {
 	if p, r := b.locate(k); r.dead() {
 		b.dead.cancel(r.number())
+		b.dropBar(k)
 		b.index.remove(p)
 	}
 }
@@ -341,6 +350,7 @@ func (b *Book) Forget(now unit.Time, most int) (more bool) {
 				p.skip()
 			}
 			b.index.remove(p)
+			b.dropBar(k)
 		}
 	}
 	return b.dead.due(now)
@@ -431,5 +441,6 @@ func (b *Book) vacate(n uint32) {
 	in.covered &= in.filled
 	b.live--
 	b.holds.set(s.key, Hold{})
-	s.text, b.vacant = textRef(b.vacant), n+1
+	b.countSequence(s.sequence, 0)
+	s.sequence, s.text, b.vacant = 0, textRef(b.vacant), n+1
 }

@@ -47,7 +47,7 @@ func (w *twin) change(k Key) {
 	_, dead := w.dead[k]
 	switch n := w.rand.IntN(10); {
 	case n < 5:
-		e := Entry{unit.Kbps(w.rand.Int64()), Route(w.rand.Uint32()), w.now + unit.Time(w.rand.IntN(9999)), w.rand.Uint64(), unit.Time(w.rand.Uint64() >> w.rand.IntN(80)), call.Revision(w.rand.Uint64() >> w.rand.IntN(80)), w.rand.Uint64() >> w.rand.IntN(128), Hold{Since: unit.Time(w.rand.IntN(2))}, n == 1, false, 0, 0, 0}
+		e := Entry{unit.Kbps(w.rand.Int64()), Route(w.rand.Uint32()), w.now + unit.Time(w.rand.IntN(9999)), w.rand.Uint64(), unit.Time(w.rand.Uint64() >> w.rand.IntN(80)), call.Revision(w.rand.Uint64() >> w.rand.IntN(80)), w.rand.Uint64() >> w.rand.IntN(128), call.Sequence(n % 3), Hold{Since: unit.Time(w.rand.IntN(2))}, n == 1, false, 0, 0, 0}
 		group, owner := strings.Repeat("g", max(0, w.rand.IntN(3*call.MaxGroupBytes)-2*call.MaxGroupBytes)), owners[w.rand.IntN(len(owners))]
 		w.text[k] = string(AppendText(nil, &e, w.name[k], group, owner))
 		w.book.Put(k, w.text[k], e)

@@ -17,6 +17,7 @@ const (
 	recordEvent                // event kind, entry, and then terms, or until if the event ends the entry
 	recordPastEvent            // the same with the event's number in place of the terms, and then its time
 	recordEndEvent             // event kind, key, until
+	recordBar                  // key, until, and a Bar as three words. Feature version 8 added it.
 )
 
 // The flags of an entry. They are a varint, so a further field takes the next flag and leaves every stored record as it is.
@@ -29,6 +30,7 @@ const (
 	flagTenant   // Then comes the length of the tenant. Feature version 6 added it.
 	flagHeld     // Then come two words. Feature version 7 added it.
 	flagCovered  // Feature version 8 added it.
+	flagSequence // Then comes a word. Feature version 8 added it.
 	allFlags     = 1<<iota - 1
 )
 
@@ -90,10 +92,10 @@ func (v Event) IsWellFormed() bool {
 	return call.Admitted <= v.Kind && v.Kind <= call.Dropped && v.Note <= call.MaxNote && (v.Note == 0 || v.Kind == call.Released)
 }
 
-// Renews reports whether an entry differs from another only by a later expiry.
+// Renews reports whether an entry differs from another only by a later expiry, as far as callers can see.
 func (e *Entry) Renews(old Entry) bool {
 	later := e.Expires > old.Expires
-	old.Expires, old.Hold = e.Expires, e.Hold
+	old.Expires, old.Hold, old.Sequence, old.Terms = e.Expires, e.Hold, e.Sequence, e.Terms
 	return later && *e == old
 }
 
@@ -160,6 +162,9 @@ func (e *Entry) flags() (flags uint64) {
 	if e.Covered {
 		flags |= flagCovered
 	}
+	if e.Sequence != 0 {
+		flags |= flagSequence
+	}
 	return flags
 }
 
@@ -184,6 +189,9 @@ func (e *Entry) appendHead(buf []byte, textLen int) []byte {
 	if flags&flagHeld != 0 {
 		buf = binary.LittleEndian.AppendUint64(buf, uint64(e.Hold.Since))
 		buf = binary.LittleEndian.AppendUint64(buf, uint64(e.Hold.Until))
+	}
+	if flags&flagSequence != 0 {
+		buf = binary.LittleEndian.AppendUint64(buf, uint64(e.Sequence))
 	}
 	return buf
 }
@@ -237,6 +245,7 @@ type record struct {
 	text      []byte // An entry's text, or a note's body.
 	entry     Entry  // An End sets only Expires.
 	event     Event
+	bar       Bar
 }
 
 // Replay hands each record of data to r, which is expected to apply it to this book. It stops
@@ -247,13 +256,16 @@ func (b *Book) Replay(data []byte, r Reader) error {
 		n, ending := 0, false
 		for ; n < warmRound && len(d.rest) > 0 && d.record(&b.ahead[n]); n++ {
 			if next := &b.ahead[n]; next.kind != recordNote && next.kind != recordPastEvent {
-				keys, ending = append(keys, next.key), ending || next.kind == recordEnd || next.kind == recordEndEvent
+				keys, ending = append(keys, next.key), ending || next.kind == recordEnd || next.kind == recordBar || next.kind == recordEndEvent
 			}
 		}
 		b.warm(keys, ending)
 		for i := range n {
 			if err := b.ahead[i].handTo(r); err != nil {
 				return err
+			}
+			if c := &b.ahead[i]; c.kind == recordEnd || c.kind == recordBar {
+				b.SetBar(c.key, c.bar)
 			}
 		}
 		if d.bad {
@@ -269,7 +281,7 @@ func (c *record) handTo(r Reader) error {
 	switch c.kind {
 	case recordNote:
 		return r.Note(c.tag, text)
-	case recordEnd:
+	case recordEnd, recordBar:
 		r.End(c.key, c.entry.Expires)
 		return nil
 	case recordEndEvent:
@@ -298,8 +310,11 @@ func (d *decoder) record(c *record) bool {
 		c.event = eventWithTag(d.byte())
 		c.key, c.event.Until = Key{d.word(), d.word()}, unit.Time(d.word())
 		d.bad = d.bad || !c.event.Ends() || !c.event.IsWellFormed() || c.event.Renewal || c.event.Unconfirmed
-	case recordEnd:
-		c.key, c.entry.Expires = Key{d.word(), d.word()}, unit.Time(d.word())
+	case recordEnd, recordBar:
+		c.key, c.entry.Expires, c.bar = Key{d.word(), d.word()}, unit.Time(d.word()), Bar{}
+		if c.kind == recordBar {
+			c.bar = Bar{call.Sequence(d.word()), call.Revision(d.word()), Wish(d.word())}
+		}
 	case recordNote:
 		c.tag, c.text = d.byte(), d.bytes(d.varint())
 	default:
@@ -328,6 +343,9 @@ func (d *decoder) entry(c *record) {
 	}
 	if flags&flagHeld != 0 {
 		e.Hold = Hold{unit.Time(d.word()), unit.Time(d.word())}
+	}
+	if flags&flagSequence != 0 {
+		e.Sequence = call.Sequence(d.word())
 	}
 	c.text = d.bytes(uint64(idLen) + uint64(e.GroupLen) + uint64(e.OwnerLen) + uint64(e.TenantLen))
 	rate, route := d.varint(), d.varint()

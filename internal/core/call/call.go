@@ -35,13 +35,14 @@ type Op uint8
 // The operations.
 const (
 	Reserve    Op = iota + 1 // ID, Path or Links, Rate, TTL; perhaps Class, Group, Owner, Options, Wait
-	Release                  // ID
+	Release                  // ID; perhaps Sequence
 	Extend                   // ID, and Until or TTL; never shortens
 	Modify                   // ID, and any of Rate, a route, Group or LeaveGroup, Options; perhaps Wait
 	Get                      // ID
 	List                     // Cursor, Limit; perhaps Owner
 	ListEvents               // After, Limit; with Wait, an answer that would be empty is held back for up to that long
 	Atomic                   // Parts; perhaps Wait
+	Ensure                   // Sequence, and the terms of a Reserve
 )
 
 // Ticket pairs an answer with its request. The caller chooses it.
@@ -81,6 +82,9 @@ type Request struct {
 	// Extend and Release any that it has had. With one, Reserve asks again for a reservation that the edge has lost.
 	Revision Revision
 
+	// Sequence orders an Ensure or a Release among the others of its id.
+	Sequence Sequence
+
 	// Made is no later than when a Reserve was first sent, by the edge's clock. It is zero if the caller does not say.
 	Made unit.Time
 
@@ -91,6 +95,7 @@ type Request struct {
 	// Follows says that an earlier request of the same batch or stream may have this id and a Wait. If that one is
 	// still waiting, this one is decided after it.
 	Follows bool
+	Resumes Progress // The edge sets this in an Ensure that it has kept waiting.
 	Stream  StreamID
 }
 
@@ -140,7 +145,7 @@ type Option struct {
 // Outcome is the kind of an answer.
 type Outcome uint8
 
-// The outcomes. All after Rejected are errors, explained by Answer.Cause.
+// The outcomes. All after Rejected but Overtaken are errors, explained by Answer.Cause.
 const (
 	OK          Outcome = iota + 1
 	Rejected            // The answer has a Reason, a Link and a RetryAfter.
@@ -156,6 +161,8 @@ const (
 	Outdated            // aborted: the Modify names another revision
 	Denied              // permission_denied: the tenant may not use the class
 	Aborted             // aborted: another part of the atomic batch has failed
+	Unsupported         // unimplemented: the cluster's feature version does not allow it yet
+	Overtaken           // The id is known with a higher Sequence, or a Release has barred this one.
 	Outcomes            // One more than the last outcome.
 )
 
@@ -207,17 +214,20 @@ type Reservation struct {
 type Answer struct {
 	Outcome     Outcome
 	Reason      Reason
-	Limit       Limit // It comes with OverLimit.
-	Waited      bool  // The first decision was that quota is on its way, and the edge repeated the request.
-	Stale       bool  // With OK, a Modify named an earlier revision, and found terms that it asks for.
-	InDoubt     bool  // With Rejected, a break may have lost an earlier attempt of this Reserve.
+	Limit       Limit    // It comes with OverLimit.
+	Waited      bool     // The first decision was that quota is on its way, and the edge repeated the request.
+	Stale       bool     // With OK, a Modify named an earlier revision, and found terms that it asks for.
+	InDoubt     bool     // With Rejected, a break may have lost an earlier attempt of this Reserve.
+	Progress    Progress // With Rejected, an Ensure has got so far.
 	Link        string
 	Class       string // If a class's limit on Link refused the request, this names the class.
 	RetryAfter  time.Duration
 	EdgeTime    unit.Time // It is set if a Reserve is rejected that would not be if it had been Made since the last break.
 	Cause       string
 	Left        time.Duration // The Reservation has this long to run.
-	Reservation Reservation   // It comes with OK for Reserve, Extend, Modify and Get. With Rejected it has the ID, Tenant, Owner, Class, Path and Rate that were asked for.
+	Reservation Reservation   // It comes with OK for Reserve, Ensure, Extend, Modify and Get. With Rejected it has the ID, Tenant, Owner, Class, Path and Rate that were asked for.
+	Standing    *Reservation  // An Ensure that is Rejected or Overtaken leaves the id live as this, with so long Left.
+	Sequence    Sequence      // With Overtaken, this is the highest that the id is known with.
 	Page        *Page         // It comes with OK for a listing, and with an Atomic whose parts were decided.
 	Plan        *plan.Plan    // With OK, the answer was decided under this.
 }

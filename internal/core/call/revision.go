@@ -34,6 +34,19 @@ func FirstRevision(now unit.Time) Revision {
 	return ((Revision(now>>lifeShift) & lifeMask) << tickBits).Next(now)
 }
 
+// FirstAfter is FirstRevision for an id whose last reservation ended at this revision, perhaps a moment ago.
+func (r Revision) FirstAfter(now unit.Time) Revision {
+	first := FirstRevision(now)
+	if r == 0 {
+		return first
+	}
+	life := first.Life()
+	if ahead := (r.Life() - life) & lifeMask; int64(ahead) <= int64(r.Passed()-now)>>lifeShift { // Each reservation needs bits of its own.
+		life = (r.Life() + 1) & lifeMask
+	}
+	return Revision(life<<tickBits) | r.Next(now)&tickMask
+}
+
 // Next is the revision of a change that is made now.
 func (r Revision) Next(now unit.Time) Revision {
 	return r&^tickMask | max(r&tickMask+1, Revision(now>>tickShift))&tickMask

@@ -12,7 +12,7 @@ import (
 var opNames = [...]string{
 	0: "unknown", call.Reserve: "reserve", call.Release: "release", call.Extend: "extend",
 	call.Modify: "modify", call.Get: "get", call.List: "list",
-	call.ListEvents: "list_events",
+	call.ListEvents: "list_events", call.Ensure: "ensure",
 }
 
 var outcomeNames = [call.Outcomes]string{
@@ -20,6 +20,7 @@ var outcomeNames = [call.Outcomes]string{
 	call.Ended: "ended", call.Frozen: "frozen", call.NotFound: "not_found", call.MaybeLost: "maybe_lost",
 	call.Unavailable: "unavailable", call.Overloaded: "overloaded",
 	call.OutOfRange: "out_of_range", call.Outdated: "outdated", call.Denied: "denied", call.Aborted: "aborted",
+	call.Unsupported: "unsupported", call.Overtaken: "overtaken",
 }
 
 var (
@@ -53,6 +54,9 @@ func (c *Calls) Took(d time.Duration) { c.seconds.Observe(d.Seconds()) }
 func (c *Calls) collect(out chan<- prometheus.Metric) {
 	var outcomes [len(outcomeNames)]uint64
 	for op, name := range opNames {
+		if name == "" { // An atomic batch is counted by its parts.
+			continue
+		}
 		var sum uint64
 		for outcome := range outcomes {
 			n := c.answered[op][outcome].Load()

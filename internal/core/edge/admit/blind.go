@@ -12,7 +12,7 @@ import (
 
 // mayBeLate rejects a Reserve on some route if a lost Release may have followed it.
 func (d *Desk) mayBeLate(r *call.Request, on *routes.Route) *call.Answer {
-	if r.Revision != 0 || len(d.Mode().Gaps) == 0 {
+	if r.Revision != 0 || r.Op == call.Ensure || len(d.Mode().Gaps) == 0 {
 		return nil
 	}
 	end, now := d.LastLostRelease(), d.Clock.Now()

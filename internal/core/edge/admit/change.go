@@ -1,6 +1,8 @@
 package admit
 
 import (
+	"time"
+
 	"github.com/zeebo/xxh3"
 
 	"headroom/internal/core/book"
@@ -60,13 +62,17 @@ func (d *Desk) reserve(r *call.Request, k book.Key, patient bool) *call.Answer {
 	if state == book.Dead && r.Revision != 0 && !d.Tried(k) && d.DeadByName(k) && d.MayRegain(k, r.Tenant, r.Revision, d.Router.Plan) {
 		state = book.Unknown
 	}
+	first := book.Entry{Began: now, Expires: now.Add(r.TTL), Terms: asked, Revision: admittedAs(r, d.revisionTime())}
+	return d.create(r, k, first, state, patient)
+}
+
+// create admits a new reservation, whose entry has the request's first option that fits, if the state of its id allows.
+func (d *Desk) create(r *call.Request, k book.Key, first book.Entry, state book.State, patient bool) *call.Answer {
 	r = d.withoutRemovedPath(r, "")
 	if _, known := d.Router.Plan.ClassNamed(r.Class); !known {
 		return d.outsidePlan("the topology has no class %.130q", r.Class)
 	}
-	choices, refusal := d.listChoices(r, &defaults{
-		entry: book.Entry{Began: now, Expires: now.Add(r.TTL), Terms: asked, Revision: admittedAs(r, d.revisionTime())}, class: r.Class, owner: r.Owner,
-	})
+	choices, refusal := d.listChoices(r, &defaults{entry: first, class: r.Class, owner: r.Owner})
 	switch {
 	case refusal != nil:
 		return refusal
@@ -102,7 +108,8 @@ func (d *Desk) reserve(r *call.Request, k book.Key, patient bool) *call.Answer {
 	return d.describe(r.ID, k, &c.Entry)
 }
 
-func (d *Desk) release(r *call.Request, k book.Key) *call.Answer {
+// end is a Release whatever the sequences are.
+func (d *Desk) end(r *call.Request, k book.Key) *call.Answer {
 	entry, state := d.Find(k)
 	sparesLost := r.Revision != 0 && len(d.Mode().Gaps) > 0 &&
 		(state == book.Unknown || d.DeadByName(k) || state == book.Live && means(r, &entry) && !d.admittedSinceBreak(&entry))
@@ -128,7 +135,7 @@ func (d *Desk) release(r *call.Request, k book.Key) *call.Answer {
 	return &done
 }
 
-func (d *Desk) extend(r *call.Request) *call.Answer {
+func (d *Desk) extend(r *call.Request, k book.Key) *call.Answer {
 	now := d.Clock.Now()
 	switch {
 	case (r.TTL == 0) == (r.Until == 0):
@@ -138,7 +145,6 @@ func (d *Desk) extend(r *call.Request) *call.Answer {
 	case d.Clock.Trusted() && r.Until > now.Add(d.Router.Plan.MaxTTL):
 		return d.outsidePlan("the time to expire at is more than max_ttl, %v, from now", d.Router.Plan.MaxTTL)
 	}
-	k := keyOf(r)
 	old, state := d.find(k)
 	if state != book.Live {
 		return d.absent(r, state)
@@ -180,9 +186,13 @@ func (d *Desk) extend(r *call.Request) *call.Answer {
 func (d *Desk) recallRenewal(text []byte, renewed book.Entry, at unit.Time) {
 	k := book.KeyOfEntry(text, &renewed)
 	if entry, state := d.Book.Find(k); state == book.Live && entry.Expires == renewed.Expires {
-		h := d.HoldingOf(d.Text(k), &entry)
-		d.Usage.Renewed(usage.Member{Group: h.Group.Key, Span: h.Route.Span, Rate: h.Rate, TTL: entry.Expires.Sub(at)}, entry.Expires)
+		d.noteRenewed(d.Text(k), &entry, entry.Expires.Sub(at))
 	}
+}
+
+func (d *Desk) noteRenewed(text []byte, entry *book.Entry, ttl time.Duration) {
+	h := d.HoldingOf(text, entry)
+	d.Usage.Renewed(usage.Member{Group: h.Group.Key, Span: h.Route.Span, Rate: h.Rate, TTL: ttl}, entry.Expires)
 }
 
 // RecallRefusals has whatever an earlier process refused go on giving way, unless it has been renewed since.

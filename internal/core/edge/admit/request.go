@@ -93,7 +93,7 @@ func (d *Desk) decide(r *call.Request, patient bool) *call.Answer {
 }
 
 // takes reports whether an operation can ask for bandwidth.
-func takes(op call.Op) bool { return op == call.Reserve || op == call.Extend || op == call.Modify }
+func takes(op call.Op) bool { return op.Creates() || op == call.Extend || op == call.Modify }
 
 func (d *Desk) handle(r *call.Request, patient bool) *call.Answer {
 	k := d.expected.takeKey(r)
@@ -108,7 +108,9 @@ func (d *Desk) handle(r *call.Request, patient bool) *call.Answer {
 	case call.Release:
 		return d.release(r, k)
 	case call.Extend:
-		return d.extend(r)
+		return d.extend(r, k)
+	case call.Ensure:
+		return d.ensure(r, k, patient)
 	case call.Modify:
 		return d.modify(r, patient)
 	case call.Get:
@@ -143,6 +145,8 @@ func (d *Desk) note(r *call.Request, a *call.Answer) *call.Answer {
 	switch refused := a.Outcome.Refuses(); {
 	case r.Op == call.Release && a.Outcome == call.OK:
 		d.NoteRelease()
+	case r.Op == call.Ensure:
+		d.noteRenewal(r, a)
 	case r.Op == call.Extend && (refused || a.Outcome == call.OK && d.refusedExtends):
 		d.refusedExtends = true
 		d.Book.SetRefused(keyOf(r), refused)
@@ -150,7 +154,7 @@ func (d *Desk) note(r *call.Request, a *call.Answer) *call.Answer {
 	if r.Op == call.Reserve && d.awaitsDate(r, a) {
 		return a
 	}
-	if a.Outcome == call.Rejected {
+	if a.Outcome == call.Rejected && a.Reason != call.RejectedBefore {
 		return d.countRejection(r, a)
 	}
 	return a
@@ -173,7 +177,7 @@ func (d *Desk) countRejection(r *call.Request, a *call.Answer) *call.Answer {
 	if s := d.Quota.LinkNamed(a.Link); s != nil && unmet {
 		s.Refused.Add(d.Clock.Mono(), d.asker, max(0, d.refused-d.replaced.RateOn(s)))
 	}
-	if r.Op == call.Reserve && d.Mode().InDoubt {
+	if r.Op.Creates() && d.Mode().InDoubt {
 		d.reply = *a
 		d.reply.InDoubt = true
 		a = &d.reply
@@ -221,11 +225,11 @@ func Malformed(r *call.Request) *call.Answer {
 		return call.Invalidf("owner has %d bytes, more than the limit of %d", len(r.Owner), call.MaxOwnerBytes)
 	case len(r.Options) > call.MaxOptions:
 		return call.Invalidf("%d options are more than the limit of %d", len(r.Options), call.MaxOptions)
-	case r.Rate < 0, r.Rate == 0 && r.Op == call.Reserve && len(r.Options) == 0:
+	case r.Rate < 0, r.Rate == 0 && r.Op.Creates() && len(r.Options) == 0:
 		return call.Invalidf("kbps must be above zero")
 	case r.Rate > call.MaxRate:
 		return call.Invalidf("kbps is above the limit of %d", call.MaxRate)
-	case r.TTL < 0, r.TTL == 0 && r.Op == call.Reserve:
+	case r.TTL < 0, r.TTL == 0 && r.Op.Creates():
 		return call.Invalidf("ttl must be above zero")
 	case r.Wait < 0, r.Wait > call.MaxWait:
 		return call.Invalidf("wait must be between 0s and %v", call.MaxWait)
@@ -233,6 +237,8 @@ func Malformed(r *call.Request) *call.Answer {
 		return call.Invalidf("page size must be at most %d", call.MaxPageSize)
 	case r.Path != "" && len(r.Links) > 0:
 		return call.Invalidf("give a path or links, not both")
+	case r.Op == call.Ensure || r.Sequence != 0:
+		return malformedSequenced(r)
 	}
 	return nil
 }

@@ -89,7 +89,7 @@ func (d *Desk) withSubject(r *call.Request, refusal *call.Answer) *call.Answer {
 	if len(r.Options) > 0 {
 		asked.Path, asked.Rate = cmp.Or(r.Options[0].Path, r.Path), cmp.Or(r.Options[0].Rate, r.Rate)
 	}
-	if r.Op == call.Reserve {
+	if r.Op.Creates() {
 		return &d.reply
 	}
 	k := keyOf(r)

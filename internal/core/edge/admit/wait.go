@@ -23,11 +23,12 @@ const maxKept = 4096
 
 // waits is the requests that wait.
 type waits struct {
-	clock    *clock.Clock
-	pacer    *work.Pacer
-	decide   func(r *call.Request, patient bool) *call.Answer
-	conclude func(call.Ticket, *call.Request, *call.Answer)
-	shared   func() bool // It reports whether the plan lists tenants.
+	clock     *clock.Clock
+	pacer     *work.Pacer
+	decide    func(r *call.Request, patient bool) *call.Answer
+	conclude  func(call.Ticket, *call.Request, *call.Answer)
+	shared    func() bool // It reports whether the plan lists tenants.
+	overtaken func(*call.Request) bool
 
 	seats   fair.Seats
 	kept    []*keptRequest // in the order of arrival
@@ -154,7 +155,7 @@ func (ws *waits) endBefore(r *call.Request) {
 	}
 	for o := range operations(r) {
 		ordered := (o.Op == call.Release || r.Op == call.Atomic) && r.Stream != 0 && ws.lastBefore(idOf(o), r.Stream) != nil
-		if o.Op == call.Reserve || o.Op == call.Modify || ordered {
+		if (o.Op.Creates() || o.Op == call.Modify || ordered) && !ws.overtaken(o) {
 			ws.endWaits(idOf(o))
 		}
 	}
@@ -166,7 +167,7 @@ func (ws *waits) endAfter(r *call.Request, outcome call.Outcome) {
 		return
 	}
 	for o := range operations(r) {
-		if o.Op == call.Release {
+		if o.Op == call.Release && !ws.overtaken(o) {
 			ws.endWaits(idOf(o))
 		}
 	}
@@ -181,6 +182,7 @@ func (ws *waits) addKept(t call.Ticket, r *call.Request) *keptRequest {
 
 func (ws *waits) noteLack(w *keptRequest, a *call.Answer) {
 	w.retryAt, w.lacking = min(w.deadline, ws.clock.Mono().Add(a.RetryAfter)), w.lacking[:0]
+	w.request.Resumes = a.Progress
 	for _, n := range ws.lacking {
 		if n.Verdict != policy.Fits {
 			w.lacking = append(w.lacking, lack{n.Share, n.More - n.Standby(), n.Share.Slack() + max(n.More-n.Spare, 1)})

@@ -200,6 +200,9 @@ func (b *Books) free(k book.Key, entry book.Entry, v book.Event, until unit.Time
 	b.countEnd(of)
 	b.recount(k, &was, &Holding{})
 	b.End(k, until)
+	if entry.Sequence != 0 && v.Kind != call.Released { // A Release says for itself what it bars.
+		b.bar(k, of, entry.Bar())
+	}
 	lasts := b.RememberEnd(k, &entry, b.Router.Plan)
 	b.countLasting(of, lasts)
 }

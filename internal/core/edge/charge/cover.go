@@ -68,7 +68,7 @@ func (b *Books) cover(k book.Key, entry *book.Entry) {
 	case b.trial != nil:
 		own := *entry
 		b.Router.Hold(on)
-		b.trial.try(k, standing{slices.Clone(b.Text(k)), own, true}, func() { b.cover(k, &own) })
+		b.trial.try(k, standing{text: slices.Clone(b.Text(k)), entry: own, covered: true}, func() { b.cover(k, &own) })
 	default:
 		b.noteCovered(k, entry)
 		b.RecordCover(k)

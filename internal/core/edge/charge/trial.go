@@ -26,11 +26,12 @@ type Trial struct {
 	deeds   []func() // These make the changes.
 }
 
-// standing is a key's text and entry, and whether it is covered. All are zero if it is not live.
+// standing is a key's text and entry, and whether it is covered. All are zero if it is not live, and it may then have a bar.
 type standing struct {
 	text    []byte
 	entry   book.Entry
 	covered bool
+	bar     book.Bar
 }
 
 func (s *standing) live() bool { return s.entry.Rate != 0 }
@@ -58,7 +59,7 @@ func (b *Books) Tried(k book.Key) (changed bool) {
 	return changed
 }
 
-// Find is the book's, with any trial's changes.
+// Find is the book's, with any trial's changes. An id whose tombstone only records a rejection has not ended.
 func (b *Books) Find(k book.Key) (book.Entry, book.State) {
 	if b.trial != nil {
 		switch s, changed := b.trial.latest[k]; {
@@ -68,7 +69,11 @@ func (b *Books) Find(k book.Key) (book.Entry, book.State) {
 			return book.Entry{}, book.Dead
 		}
 	}
-	return b.Book.Find(k)
+	entry, state := b.Book.Find(k)
+	if state == book.Dead && b.Book.BarOf(k).OnlyRejected() {
+		state = book.Unknown
+	}
+	return entry, state
 }
 
 // Text is the book's, with any trial's changes.
@@ -89,7 +94,7 @@ func (t *Trial) admit(k book.Key, c *Change, was Holding, old book.Entry, kind c
 	c.Entry.Rate, c.Entry.Route = c.Rate, c.Route.Number
 	own := *c
 	own.Text = slices.Clone(c.Text)
-	t.try(k, standing{own.Text, own.Entry, t.books.tracksCover()}, func() { t.books.admit(t.Asker, k, &own, &was, old, kind) })
+	t.try(k, standing{text: own.Text, entry: own.Entry, covered: t.books.tracksCover()}, func() { t.books.admit(t.Asker, k, &own, &was, old, kind) })
 }
 
 // try lets a key stand in another way, or end. The deed makes that change for good.
@@ -97,7 +102,7 @@ func (t *Trial) try(k book.Key, is standing, deed func()) {
 	b := t.books
 	var was standing
 	if entry, state := b.Find(k); state == book.Live {
-		was = standing{b.Text(k), entry, b.IsCovered(k)}
+		was = standing{text: b.Text(k), entry: entry, covered: b.IsCovered(k)}
 	}
 	held := t.holding(&was)
 	refused := b.refusedOn(k, &held)

@@ -42,7 +42,7 @@ func (l *Replayed) Rewrite(emit func(disk.Frame)) work.Job {
 	}
 	return work.InOrder(
 		work.Scanning(l.Book.Restate, func(text []byte, entry book.Entry) { w.Put(text, entry, l.Routes.ByNumber[entry.Route].Names) }),
-		work.Scanning(l.Book.ScanDead, w.End),
+		work.Scanning(l.Book.ScanDead, func(k book.Key, until unit.Time) { w.Tombstone(k, until, l.Book.BarOf(k)) }),
 		l.RewriteOverflow(&w.Encoder),
 		work.Count(kept, func(i int) { h.Restate(&w.Encoder, h.Next-1-uint64(i)) }),
 		func() bool { w.Finish(); return true },

@@ -238,9 +238,12 @@ func (c *Encoder) Put(text []byte, entry book.Entry, r *Names) {
 	c.to.Append(book.AppendPut(c.to.Spare(), text, entry))
 }
 
-// End appends a tombstone.
-func (c *Encoder) End(k book.Key, until unit.Time) {
-	c.to.Append(book.AppendEnd(c.to.Spare(), k, until))
+// End appends a tombstone that has no bar.
+func (c *Encoder) End(k book.Key, until unit.Time) { c.Tombstone(k, until, book.Bar{}) }
+
+// Tombstone appends any tombstone.
+func (c *Encoder) Tombstone(k book.Key, until unit.Time, bar book.Bar) {
+	c.to.Append(book.AppendTombstone(c.to.Spare(), k, until, bar))
 }
 
 // PastEvent restates an event, which has a number and a time. They are restated from the newest back.

@@ -252,7 +252,9 @@ func (m *Image) Worth() int {
 }
 
 // OwedToEnds is how many bytes it takes to end every live entry, and to restate its tombstone.
-func (m *Image) OwedToEnds() int { return 2 * book.EndBytes * m.Book.Live() }
+func (m *Image) OwedToEnds() int {
+	return 2*book.EndBytes*m.Book.Live() + (book.EndBytes+2*book.BarBytes)*m.Book.Sequenced()
+}
 
 // Owed is how many bytes let the edge compact with no help from a trim, and keep no end waiting meanwhile.
 func (m *Image) Owed() int { return m.Worth() + m.OwedToEnds() }

@@ -23,8 +23,6 @@ func (rec *Store) RestateEvents(before uint64, room int) uint64 {
 	return before
 }
 
-func (rec *Store) RestateTombstone(k book.Key, until unit.Time) { rec.enc.End(k, until) }
-
 // Remainder is what the log lacks from its latest base on.
 type Remainder struct {
 	keys []book.Key // These are of live entries and of tombstones.
@@ -55,7 +53,7 @@ func (rec *Store) RestateRemainder(r *Remainder, room int) (done bool) {
 	end := rec.log.Pending() + room
 	for looks := room/book.EndBytes + 1; len(r.keys) > 0 && looks > 0 && rec.log.Pending() <= end; looks-- {
 		last := len(r.keys) - 1
-		rec.Book.RestateKey(r.keys[last], rec.RestateEntry, rec.enc.End)
+		rec.Book.RestateKey(r.keys[last], rec.RestateEntry, rec.RestateTombstone)
 		r.keys = r.keys[:last]
 	}
 	return len(r.keys) == 0

@@ -68,7 +68,7 @@ func (rec *Store) RecordEvent(k book.Key, v book.Event, text []byte, entry book.
 func (rec *Store) RecordCover(k book.Key) {
 	if rec.State.Breaks.Apart {
 		rec.pacer.Spend(work.Change / 2)
-		rec.Book.RestateKey(k, rec.RestateEntry, rec.enc.End)
+		rec.Book.RestateKey(k, rec.RestateEntry, rec.RestateTombstone)
 	}
 }
 

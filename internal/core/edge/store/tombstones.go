@@ -98,7 +98,7 @@ func (rec *Store) redatePiece() (done bool) {
 func (rec *Store) EndID(k book.Key) {
 	until := rec.DeadUntil()
 	rec.End(k, until)
-	rec.enc.End(k, until)
+	rec.RestateTombstone(k, until)
 }
 
 // DeadUntil is how long an id that ends now must stay dead.

@@ -79,7 +79,7 @@ var recoveryBugs = []bug{
 	{"not found after a lost disk", check.HiddenLoss, byChaos,
 		"edge/admit/read.go", "case !m.InDoubt:", "case BUG || !m.InDoubt:"},
 	{"a link is called full in doubt", check.Lost, "TestAfterALostDiskRepeatsAreNotDeniedAndReleasedIDsStayDead",
-		"edge/admit/request.go", "r.Op == call.Reserve && d.Mode().InDoubt", "!BUG && r.Op == call.Reserve && d.Mode().InDoubt"},
+		"edge/admit/request.go", "r.Op.Creates() && d.Mode().InDoubt", "!BUG && r.Op.Creates() && d.Mode().InDoubt"},
 	{"a declaration that a disk was put back is ignored", check.LedgersDiffer, "TestAFleetThatIsDeclaredPutBackIsFencedUntilAnOperatorEndsTheDoubt",
 		"node/node.go", "now unit.Instant) (*Node, error) {", "now unit.Instant) (*Node, error) {\nif BUG && c.Disk.Origin == disk.PutBack { c.Disk = disk.Binding{} }"},
 	{"the fit test runs only when use rises", check.Overdrawn, byChaos,

@@ -33,9 +33,9 @@ var witnessBugs = []bug{
 	{"a dropped backup leaves the list at once", "", "",
 		"backup/list.go", "case t.outgoing && s.relieved(now):", "case t.outgoing && (BUG || s.relieved(now)):"},
 	{"a copy's ended ids are not restored", check.Revived, "TestAfterALostDiskRepeatsAreNotDeniedAndReleasedIDsStayDead",
-		"edge/durable/replayed.go", "work.Scanning(l.Book.ScanDead, w.End)", "work.Scanning(l.Book.ScanDead, func(k book.Key, until unit.Time) { if BUG { l.Book.Unend(k) } else { w.End(k, until) } })"},
+		"edge/durable/replayed.go", "w.Tombstone(k, until, l.Book.BarOf(k))", "if BUG { l.Book.Unend(k) } else { w.Tombstone(k, until, l.Book.BarOf(k)) }"},
 	{"a copy's ended ids are not saved", check.Revived, "TestAnIDThatACopyHadEndedStaysDeadAfterACrashBeforeTheRun",
-		"edge/durable/replayed.go", "w.End(k, until)", "if !BUG { w.End(k, until) }"}, // It is planted within the one before.
+		"edge/durable/replayed.go", "w.Tombstone(k, until, l.Book.BarOf(k))", "if !BUG { w.Tombstone(k, until, l.Book.BarOf(k)) }"}, // It is planted within the one before.
 	{"a restored log's tombstones are believed", check.Lost, "TestEveryCallerOfALostTailIsTold",
 		"edge/admit/change.go", "case state == book.Dead && d.Mode().InDoubt:", "case !BUG && state == book.Dead && d.Mode().InDoubt:"},
 	{"a late pre-vote is counted", check.Panic, byChaos,

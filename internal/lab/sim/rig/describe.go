@@ -10,11 +10,12 @@ import (
 )
 
 var (
-	opNames      = [...]string{"?", "reserve", "release", "extend", "modify", "get", "list", "list events", "atomic"}
+	opNames      = [...]string{"?", "reserve", "release", "extend", "modify", "get", "list", "list events", "atomic", "ensure"}
 	outcomeNames = [...]string{
 		"?", "ok", "rejected", "invalid", "exists", "ended", "frozen", "not found", "maybe lost", "unavailable", "overloaded", "out of range", "outdated", "denied", "aborted",
+		"unsupported", "overtaken",
 	}
-	reasonNames = [call.Reasons]string{"?", "is full", "has quota on its way", "is cut off", "is catching up", "has a suspect clock", "is down", "is kept for others", "is over a limit"}
+	reasonNames = [...]string{"?", "is full", "has quota on its way", "is cut off", "is catching up", "has a suspect clock", "is down", "is kept for others", "is over a limit", "was rejected before"}
 )
 
 func describeRequest(r *call.Request) string {
@@ -32,14 +33,20 @@ func describeRequest(r *call.Request) string {
 		if r.Tenant != unit.DefaultTenant {
 			name += " " + r.Tenant.Name() + "'s"
 		}
-		return fmt.Sprintf("%s %s path=%q links=%v kbps=%d ttl=%v until=%v class=%q group=%q leave=%t options=%v wait=%v revision=%d",
-			name, r.ID, r.Path, r.Links, r.Rate, r.TTL, sinceOrigin(r.Until), r.Class, r.Group, r.LeaveGroup, r.Options, r.Wait, r.Revision)
+		return fmt.Sprintf("%s %s path=%q links=%v kbps=%d ttl=%v until=%v class=%q group=%q leave=%t options=%v wait=%v revision=%d sequence=%d",
+			name, r.ID, r.Path, r.Links, r.Rate, r.TTL, sinceOrigin(r.Until), r.Class, r.Group, r.LeaveGroup, r.Options, r.Wait, r.Revision, r.Sequence)
 	}
 }
 
 func describeAnswer(a *call.Answer) string {
 	name := outcomeNames[a.Outcome]
 	switch r := &a.Reservation; {
+	case a.Standing != nil:
+		bare := *a
+		bare.Standing = nil
+		return describeAnswer(&bare) + ", standing " + describeAnswer(&call.Answer{Outcome: call.OK, Reservation: *a.Standing})
+	case a.Outcome == call.Overtaken:
+		return fmt.Sprintf("%s by %d", name, a.Sequence)
 	case a.Outcome == call.Rejected:
 		return fmt.Sprintf("%s: %s %s", name, a.Link, reasonNames[a.Reason])
 	case a.Page != nil:

@@ -1,0 +1,23 @@
+package call
+
+// Sequence orders the wishes that callers have had for one id. A caller raises it whenever its wish changes. Zero means none.
+type Sequence uint64
+
+// RejectedBefore answers the repeat of an Ensure whose change was rejected, since a repeat never moves or lowers
+// a reservation. Nothing was weighed, so it is none of the Reasons that are counted.
+const RejectedBefore = Reasons
+
+// Creates reports whether an operation can make an id live.
+func (op Op) Creates() bool { return op == Reserve || op == Ensure }
+
+// Failed reports whether an outcome is an error.
+func (o Outcome) Failed() bool { return o > Rejected && o != Overtaken }
+
+// Progress is what the earlier decisions of an Ensure have done to a live id.
+type Progress uint8
+
+// The steps.
+const (
+	Renewed   Progress = iota + 1 // It is a repeat, and has renewed the reservation.
+	Sequenced                     // It has also recorded its sequence, so it is no repeat of itself.
+)
