@@ -53,20 +53,22 @@ type driver struct {
 	closing      chan struct{}
 	binding      sync.WaitGroup // It waits for the binder.
 
-	mu      sync.Mutex
-	node    *node.Node
-	now     unit.Instant // The present step began at this time.
-	began   time.Time    // This is the same time, on a clock that is cheaper to read.
-	timer   *time.Timer
-	due     unit.Mono // The timer is set for this time.
-	tickets tickets
-	yielder yielder
-	toSelf  []wire.Message
-	delay   *delayLine
-	closed  bool
-	mark    *bootmark.Mark // Nil if the node has none.
-	marked  bool           // The mark was intact when it was last looked at.
-	stop    func(error)    // It ends Run with a cause.
+	mu       sync.Mutex
+	node     *node.Node
+	now      unit.Instant // The present step began at this time.
+	began    time.Time    // This is the same time, on a clock that is cheaper to read.
+	timer    *time.Timer
+	due      unit.Mono // The timer is set for this time.
+	tickets  tickets
+	yielder  yielder
+	toSelf   []wire.Message
+	syncs    bool          // The step has written a frame that is synced at once.
+	receiver peer.Receiver // It is receive.
+	delay    *delayLine
+	closed   bool
+	mark     *bootmark.Mark // Nil if the node has none.
+	marked   bool           // The mark was intact when it was last looked at.
+	stop     func(error)    // It ends Run with a cause.
 }
 
 // exitOnPanic ends the process if a step of the node panics. The node's state can no longer be trusted and
@@ -101,6 +103,7 @@ func (d *driver) end() {
 		d.toSelf = d.toSelf[:0]
 		due = d.node.Flush()
 	}
+	d.takeCopies()
 	d.identity.CorrectClock(d.node.WallBehind(d.now.Wall))
 	d.node.SetWallDisputed(d.identity.ClockDisputed())
 	if due != d.due && !d.closed {
@@ -212,9 +215,7 @@ var stopping = call.Answer{Outcome: call.Unavailable, Cause: "the edge is shutti
 func (d *driver) Receive(from unit.NodeID, batch []wire.Message) {
 	defer exitOnPanic()
 	d.begin()
-	for _, m := range batch {
-		d.node.Receive(from, m)
-	}
+	d.receive(from, batch)
 	d.endSoon()
 }
 
@@ -284,6 +285,7 @@ func (e effects) Write(log disk.LogID, f disk.Frame) {
 		e.yielder.wrote(e.now.Mono)
 		e.transport.Foreground().Begin()
 	}
+	e.syncs = e.syncs || log.Kind == disk.Edge || log.Kind == disk.Replica
 	e.store.Write(log, f)
 }
 

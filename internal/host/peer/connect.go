@@ -104,7 +104,11 @@ func (t *Transport) welcome(raw net.Conn, v *visitor, config *tls.Config) error 
 		return fmt.Errorf("%s is retired", t.plan.Load().Nodes[id].Name)
 	}
 	v.proved()
-	t.link(id).adopt(c)
+	r := roleMain
+	if c.isLane {
+		r = roleLaneIn
+	}
+	t.linkFor(id, r).adopt(c)
 	return nil
 }
 
@@ -114,6 +118,14 @@ type pacedConn struct {
 	slicer  *socket.Slicer // The slicer is nil before a caller is queued, and once the handshake is done.
 	visitor *visitor       // This is set while a caller is in its handshake.
 	offered []string       // A caller offered these protocols.
+	spool   *socket.Spool  // If this is set, all writes go through it.
+}
+
+func (c *pacedConn) Write(b []byte) (int, error) {
+	if c.spool != nil {
+		return c.spool.Write(b)
+	}
+	return c.Conn.Write(b)
 }
 
 func (c *pacedConn) Read(b []byte) (n int, err error) {
@@ -155,7 +167,10 @@ func (t *Transport) handshake(raw net.Conn, v *visitor, config *tls.Config, slic
 	_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: !dialled})
 	tune(quiet, deadAfter)
 	paced.slicer, paced.visitor = nil, nil
-	return &conn{tls: secure, socket: quiet, dialled: dialled, in: newInbox(secure)}, nil
+	if slices.Contains(config.NextProtos, asLane) {
+		paced.spool = socket.NewSpool(quiet)
+	}
+	return &conn{tls: secure, socket: quiet, spool: paced.spool, isLane: slices.Contains(paced.offered, asLane), dialled: dialled, in: newInbox(secure)}, nil
 }
 
 // tune sets the options that only make failures quicker to see, so it reports no error.

@@ -32,7 +32,7 @@ func (l *link) dial() {
 	book := l.t.addresses.Load()
 	addresses := book.of(l.peer)
 	if len(addresses) == 0 {
-		l.t.calls.fail(l.peer, errors.New("its address is not known yet"))
+		l.failCalls(errors.New("its address is not known yet"))
 		return
 	}
 	done := make(chan error, len(addresses))
@@ -69,7 +69,16 @@ func (l *link) dial() {
 	}
 }
 
+func (l *link) failCalls(err error) {
+	if l.role == roleMain {
+		l.t.calls.fail(l.peer, err)
+	}
+}
+
 func (l *link) dialFailed(err error) {
+	if l.role != roleMain { // Shipments have the main link.
+		return
+	}
 	l.t.calls.fail(l.peer, err)
 	if errors.Is(err, syscall.ECONNREFUSED) && l.raft.Load() {
 		l.reportHangUp()
@@ -128,6 +137,9 @@ func (l *link) connectWithin(ctx context.Context, address string, patience time.
 	config.NextProtos = l.t.protocols()
 	if l.raft.Load() || l.t.isNeighbour(l.peer) {
 		config.NextProtos = append(config.NextProtos, fromNeighbour)
+	}
+	if l.role == roleLaneOut {
+		config.NextProtos = append(config.NextProtos, asLane)
 	}
 	slicer := l.t.handshakes
 	if l.raft.Load() {

@@ -33,6 +33,7 @@ const (
 	kindAsk                       // It asks for a sign of life.
 	kindAlive                     // This is that sign.
 	kindRetired                   // The node that reads this is retired.
+	kindNudge                     // The sender has put something on its lane that is not to wait.
 )
 
 const (
@@ -150,6 +151,9 @@ func (in *inbox) ready() bool {
 	header, _ := in.r.Peek(headerBytes)
 	return in.r.Buffered() >= headerBytes+int(binary.BigEndian.Uint16(header[1:]))
 }
+
+// midBody reports whether some pieces of a body have come, and not the last.
+func (in *inbox) midBody() bool { return in.pieces != nil }
 
 // midChunk reports whether the unfinished body is a chunk of a backup's copy.
 func (in *inbox) midChunk() bool {

@@ -30,6 +30,14 @@ func call(number, fd uintptr, second unsafe.Pointer, third int) (int, error) {
 	}
 }
 
+func setOption(fd uintptr, level, name, value int) error {
+	v := int32(value)
+	if _, _, errno := syscall.RawSyscall6(syscall.SYS_SETSOCKOPT, fd, uintptr(level), uintptr(name), uintptr(unsafe.Pointer(&v)), unsafe.Sizeof(v), 0); errno != 0 {
+		return errno
+	}
+	return nil
+}
+
 // yieldCore offers the core to another thread. It keeps Go's processor, since handing that over
 // would cost more than the yield.
 func yieldCore() { _, _, _ = syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0) }
