@@ -46,6 +46,9 @@ func (d *draft) follow(t *topology.Topology) error {
 		return err
 	}
 	d.limitDrainingTrust()
+	if was := d.old.LongestLease(); was > d.next.LongestLease() {
+		d.next.EarlierLease = was
+	}
 	d.findSharers()
 	return nil
 }

@@ -31,10 +31,10 @@ func (l *Ledger) adopt(a *Adopt) bool {
 		}
 	}
 	for _, node := range slices.Sorted(maps.Keys(awaited)) {
-		l.fenceUnknown(node, awaited[node], l.deadline(a.Term))
+		l.fenceUnknown(node, awaited[node], a.Term)
 	}
 	for _, debt := range a.Debts {
-		l.fenceDebt(debt, a.Term.Now)
+		l.fenceDebt(debt, a.Term)
 	}
 	for _, limit := range l.setLimits(a.Limits) {
 		limit.Lowered = limit.Unknown > 0 && !first // The class was free to take the whole link until now.

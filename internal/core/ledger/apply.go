@@ -124,6 +124,7 @@ func (l *Ledger) renew(r *Renew) bool {
 func (l *Ledger) putOff(a *Account, t Term) bool {
 	ok := l.raise(&a.Charge, nil, l.deadline(t), fromPool)
 	l.putOffSoon(&a.Charge, t)
+	a.Lease = a.Lease.orLater(l.lease(t))
 	return ok
 }
 

@@ -29,7 +29,8 @@ type Charge struct {
 	// Renewed is when the incarnation last asked for a horizon, or zero. It is only shown to operators.
 	Renewed unit.Time `pb:"5"`
 
-	Soon Deadline `pb:"80" since:"8"` // See short.go. It is zero without short_ttl.
+	Lease Deadline `pb:"30" since:"8"` // See lease.go. It is zero unless the disk has been trusted.
+	Soon  Deadline `pb:"80" since:"8"` // See short.go. It is zero without short_ttl.
 }
 
 // Total is the running totals of one charge on one link.

@@ -45,7 +45,7 @@ func (l *Ledger) addFence(name unit.IncarnationID, of *Charge) {
 // fill books a new fence with some of what a charge holds, unless that is nothing.
 func (l *Ledger) fill(f *Fence, of *Charge, held []wire.Amount) {
 	if len(held) > 0 {
-		f.Charge = Charge{Node: of.Node, Fence: true, Renewed: of.Renewed}
+		f.Charge = Charge{Node: of.Node, Fence: true, Renewed: of.Renewed, Lease: of.Lease}
 		l.raise(&f.Charge, held, of.Deadline, of)
 		f.copyAllowances(of)
 		_, end := l.findFences(f.Node)
@@ -71,8 +71,8 @@ func (l *Ledger) fence(a *Account) {
 }
 
 // fenceUnknown charges an edge that an earlier generation may have granted anything of some links.
-func (l *Ledger) fenceUnknown(node unit.NodeID, links []unit.LinkID, until Deadline) {
-	anything := Charge{Node: node, Deadline: until}
+func (l *Ledger) fenceUnknown(node unit.NodeID, links []unit.LinkID, t Term) {
+	anything := Charge{Node: node, Deadline: l.deadline(t), Lease: l.lease(t)}
 	for _, link := range links {
 		anything.Totals = append(anything.Totals, Total{Link: link, Granted: wire.Unknown})
 	}

@@ -93,8 +93,8 @@ func (l *Ledger) Legacy() Inheritance {
 }
 
 // fenceDebt charges what earlier books did, for as long as is left of that. It may be of any class, so it counts toward its links' limits too.
-func (l *Ledger) fenceDebt(f *Fence, now unit.Time) {
-	left := f.Deadline.Horizon.Sub(now)
+func (l *Ledger) fenceDebt(f *Fence, t Term) {
+	left := f.Deadline.Horizon.Sub(t.Now)
 	if left <= -Allowance {
 		return
 	}
@@ -102,7 +102,7 @@ func (l *Ledger) fenceDebt(f *Fence, now unit.Time) {
 	for _, limit := range l.Limits() {
 		totals = append(totals, Total{Link: limit.ID, Granted: f.Total(limit.Of).Quota()})
 	}
-	owed := &Charge{Node: f.Node, Deadline: l.deadline(Term{Now: now, Length: left}), Totals: totals}
+	owed := &Charge{Node: f.Node, Deadline: l.deadline(Term{Now: t.Now, Length: left}), Lease: l.lease(t), Totals: totals}
 	l.fill(&Fence{Name: f.Name, Stray: f.Stray}, owed, owed.amounts(whole))
 }
 

@@ -66,6 +66,7 @@ type Term struct {
 	Now    unit.Time     `pb:"1"`
 	Length time.Duration `pb:"2"`
 
+	Lease time.Duration `pb:"30" since:"8"` // See lease.go.
 	Short time.Duration `pb:"80" since:"8"` // This is the length to the short horizon, or zero without short_ttl.
 }
 

@@ -35,6 +35,9 @@ type Plan struct {
 	Keys       Keys     `pb:"14" json:",omitzero"`  // It says which certificates peers accept.
 	Author     string   `pb:"15" json:",omitempty"` // It names the token with which this version was made.
 
+	// EarlierLease is the LongestLease of the earlier versions, if that was longer than this one's own. A cut-off edge may still go by it.
+	EarlierLease time.Duration `pb:"170" since:"8" json:",omitempty"`
+
 	// ReachEnds is when all that a greater Reach allowed is over. It is zero until every node is known to have the present limits.
 	ReachEnds unit.Time `pb:"16" json:",omitempty"`
 

@@ -51,7 +51,7 @@ func (l *leader) refound() {
 	l.closeFoundings()
 	l.tick()
 	now, debts := l.site.Clock.Now(), l.ahead.Inherited.Debts.OverlookedBy(p)
-	op := &ledger.Adopt{Plan: p.Rank(), Features: p.FeatureVersion(), Term: ledger.Term{Now: now, Length: max(l.reach(), debts.Until.Sub(now))}, Debts: debts.Fences}
+	op := &ledger.Adopt{Plan: p.Rank(), Features: p.FeatureVersion(), Term: ledger.Term{Now: now, Length: max(l.reach(), debts.Until.Sub(now)), Lease: p.LongestLease()}, Debts: debts.Fences}
 	arrears := arrearsOf(p)
 	for id := range unit.LinkID(len(p.Links)) {
 		if link := &p.Links[id]; link.Steward == l.name.Steward {

@@ -64,3 +64,8 @@ func (s *Steward) Forfeit(node unit.NodeID, seen unit.Epoch) error {
 	l.loseTouch(talk)
 	return nil
 }
+
+// leased is how long one of an edge's disks may still spend quota after a reboot.
+func (l *leader) leased(node unit.NodeID) time.Duration {
+	return l.ahead.Leased(node, l.site.Clock.Earliest(), l.stopwatch())
+}

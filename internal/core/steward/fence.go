@@ -75,7 +75,7 @@ func (l *leader) describeFences(a *ledger.Account, withAmounts bool) (list []wir
 		if f.Stray {
 			continue
 		}
-		told := wire.Fence{Name: f.Name, Until: f.Deadline.Horizon, Renewed: f.Renewed, Soon: f.ShrinksAt()}
+		told := wire.Fence{Name: f.Name, Until: f.Deadline.Horizon, Renewed: f.Renewed, Soon: f.ShrinksAt(), Leased: f.Leased(l.site.Clock.Earliest(), l.stopwatch())}
 		if withAmounts {
 			for _, t := range f.Totals {
 				told.Lines = append(told.Lines, wire.FenceLine{Link: t.Link, Kbps: t.Quota()})

@@ -195,9 +195,9 @@ func (l *leader) noteDeferral(until unit.Mono) {
 	}
 }
 
-// horizon is the term that a horizon set now should have.
-func (l *leader) horizon() ledger.Term {
-	term := ledger.Term{Now: l.site.Clock.Now(), Length: l.plan.MaxTTL + l.plan.Lease}
+// horizon is the term that an edge's horizon should have, if it is set now.
+func (l *leader) horizon(edge unit.NodeID) ledger.Term {
+	term := ledger.Term{Now: l.site.Clock.Now(), Length: l.plan.MaxTTL + l.plan.Lease, Lease: l.plan.LeaseOf(edge)}
 	if l.plan.ShortTTL > 0 {
 		term.Short = l.plan.ShortTTL + l.plan.Lease
 	}
@@ -206,8 +206,8 @@ func (l *leader) horizon() ledger.Term {
 
 // horizonCovering is horizon for an edge whose reservations may have been made under a longer max_ttl.
 // That may have lapsed, since an edge that was put back has an old plan for a while.
-func (l *leader) horizonCovering(expiry unit.Time) ledger.Term {
-	term := l.horizon()
+func (l *leader) horizonCovering(edge unit.NodeID, expiry unit.Time) ledger.Term {
+	term := l.horizon(edge)
 	term.Length = max(term.Length, min(expiry.Sub(term.Now), l.plan.Reach))
 	return term
 }

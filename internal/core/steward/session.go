@@ -105,7 +105,7 @@ func (l *leader) checkIn(s *session, m *wire.CheckIn) {
 	a := l.ahead.Account(s.node)
 	if repeat := a != nil && l.ahead.Current(ledger.Caller{Node: s.node, Epoch: a.Epoch, Run: m.Mark.Run}) != nil; !repeat {
 		l.tick()
-		if !l.free(ledger.Op{CheckIn: &ledger.CheckIn{Node: s.node, Request: *m, Term: l.horizonCovering(m.Until), Outlasts: l.outlastsFence(s.node, m.Until)}}) {
+		if !l.free(ledger.Op{CheckIn: &ledger.CheckIn{Node: s.node, Request: *m, Term: l.horizonCovering(s.node, m.Until), Outlasts: l.outlastsFence(s.node, m.Until)}}) {
 			l.sendStanding(s)
 			return
 		}
@@ -159,7 +159,7 @@ func (l *leader) hear(s *session, m *wire.Report) {
 	if s.ordering {
 		l.endFencesOf(s, m.EndFences)
 	}
-	term, renews := l.horizon(), m.Header.Urgent || m.Header.Full // A full report follows each new plan, whose term may be longer.
+	term, renews := l.horizon(s.node), m.Header.Urgent || m.Header.Full // A full report follows each new plan, whose term may be longer.
 	if renews && l.site.Clock.Trusted() && l.needsRenewal(a, term) && (!l.withholds(s.node) || a.Empty()) {
 		l.tick()
 		l.do(ledger.Op{Renew: &ledger.Renew{Caller: c, Term: term}})
@@ -233,7 +233,7 @@ func (l *leader) sendStatement(now unit.Mono, s *session, further bool) {
 		Routine: s.routine && !s.news, NewestLimit: l.ahead.NewestLimit(), Witness: wire.Witness{Promise: l.ahead.Promised(s.node)}, Lone: l.lone(),
 	}
 	if l.plan.Allows(plan.GrowthFeatures) {
-		m.Lasts = max(1, a.Deadline.Stopwatch-l.stopwatch())
+		m.Lasts, m.Leased = max(1, a.Deadline.Stopwatch-l.stopwatch()), max(0, a.Lease.Stopwatch-l.stopwatch())
 	}
 	if m.Soon = a.Soon.Horizon; m.Soon != 0 {
 		m.SoonLasts = a.Soon.Stopwatch - l.stopwatch()

@@ -84,7 +84,7 @@ func (s *Steward) viewAccount(a *ledger.Account, links map[unit.LinkID]*view.Lin
 	v := view.Standing{Node: a.Node, Epoch: a.Epoch, Heard: a.Mark, Horizon: a.Deadline.Horizon, Soon: a.ShrinksAt(), Fenced: slices.ContainsFunc(s.committed.FencesOf(a.Node), func(f *ledger.Fence) bool { return f.Name != wire.BeforeRefounding && !f.Stray })}
 	var talk *session
 	if s.leader != nil {
-		talk = s.leader.sessions[a.Node]
+		talk, v.Leased = s.leader.sessions[a.Node], s.leader.leased(a.Node)
 	}
 	if talk != nil {
 		v.Silent, v.Condition = !talk.inTouch, talk.condition

@@ -47,7 +47,8 @@ type Fence struct {
 	RestoredTo unit.Time          `pb:"4"` // The log has the incarnation's records up to this time. It is zero if nobody knows.
 	Earlier    bool               `pb:"5"` // An earlier break than the last one made it, or a refounding that followed such a break.
 
-	Soon unit.Time `pb:"80" since:"8"` // All but its long allowances is freed by then. It is zero if no more will be freed before Until.
+	Leased time.Duration `pb:"40" since:"8"` // For up to so long, the incarnation's disk may spend the quota after a reboot.
+	Soon   unit.Time     `pb:"80" since:"8"` // All but its long allowances is freed by then. It is zero if no more will be freed before Until.
 }
 
 // Share is an edge's part of one link.
@@ -150,5 +151,6 @@ type Standing struct {
 	SilentFor time.Duration `pb:"9"`  // A leader last heard the edge this long ago. It is zero if it never has.
 	Condition Condition     `pb:"10"` // A leader heard this at the last renewal.
 
-	Soon unit.Time `pb:"80" since:"8"` // All but the long allowances returns soon after this. It is zero if nothing more returns before the Horizon.
+	Leased time.Duration `pb:"40" since:"8"` // For up to so long, one of the edge's disks may spend quota after a reboot. Only a leader knows this.
+	Soon   unit.Time     `pb:"80" since:"8"` // All but the long allowances returns soon after this. It is zero if nothing more returns before the Horizon.
 }

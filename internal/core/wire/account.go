@@ -170,6 +170,8 @@ type Fence struct {
 	Renewed unit.Time          `pb:"3"` // The incarnation last renewed its horizon then. It is zero if that is not known.
 	Lines   []FenceLine        `pb:"4"` // Set only in a statement that is full, or that answers a FenceEnd.
 
+	Leased time.Duration `pb:"40" since:"8"` // For up to so long, the incarnation's disk may spend the quota after a reboot.
+
 	Soon unit.Time `pb:"80" since:"8"` // It shrinks to its long allowances then. It is zero if it will not.
 }
 
@@ -224,7 +226,8 @@ type Statement struct {
 	Witness Witness `pb:"12"`
 	Lone    bool    `pb:"13"` // The leader is the only voter.
 
-	Lasts time.Duration `pb:"30" since:"8"` // The steward's stopwatch had so long to run to the horizon. It is at least 1, where it is set.
+	Leased time.Duration `pb:"40" since:"8"` // For so long, the edge may spend this quota even after a reboot.
+	Lasts  time.Duration `pb:"30" since:"8"` // The steward's stopwatch had so long to run to the horizon. It is at least 1, where it is set.
 
 	// Soon is the short horizon, or zero if there is none. SoonLasts is to that as Lasts is to the other.
 	Soon      unit.Time     `pb:"80" since:"8"`
