@@ -343,7 +343,11 @@ func (r *repairer) recruit(candidates func() []candidate, againAfter time.Durati
 	for ; n < min(batch, len(r.queue)) && r.queue[n].compareSite(r.queue[0]) == 0; n++ {
 		node := r.queue[n].node
 		r.invited = append(r.invited, node)
-		g.store.sendAfter(g.store.rosterFrame, &wire.RaftInvite{Route: g.route(anyReplicaOn(node)), Settled: g.settled()})
+		m := &wire.RaftInvite{Route: g.route(anyReplicaOn(node)), Settled: g.settled()}
+		if p := g.host.plan; p.Allows(plan.GrowthFeatures) {
+			m.Plan = p.Rank()
+		}
+		g.store.sendAfter(g.store.rosterFrame, m)
 	}
 	r.queue = r.queue[n:]
 	if len(r.queue) > 0 {

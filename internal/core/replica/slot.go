@@ -296,6 +296,12 @@ func (s *slot) answer(m wire.RaftMessage) {
 	}
 }
 
+// mayHaveToDrop reports whether this node's plan, or one that it has yet to get on its way to the leader's, could make it
+// discard a replica. That would lose a vote which the leader has come to count on.
+func (h *Host) mayHaveToDrop(leaders plan.Rank) bool {
+	return !h.plan.HasAuthority(h.Self) || !h.node(h.Self).StewardMachine && leaders.After(h.plan.Rank())
+}
+
 // invited offers the leader an empty replica. The node draws the id itself and keeps it only in
 // memory until it has data, so no message can ever talk it into an id that it used before.
 func (s *slot) invited(m *wire.RaftInvite) {
@@ -303,7 +309,7 @@ func (s *slot) invited(m *wire.RaftInvite) {
 	if s.holdsData() && s.group.removedBy(m.Settled) {
 		s.discard(removal, m.Settled)
 	}
-	if s.holdsData() || s.fitness() == Unfit {
+	if s.holdsData() || s.fitness() == Unfit || h.mayHaveToDrop(m.Plan) {
 		return
 	}
 	if len(m.Settled.Roster.Voters) == 1 {

@@ -227,8 +227,9 @@ type RaftTestimony struct {
 
 // RaftInvite asks the node of Route.To for a new replica.
 type RaftInvite struct {
-	Route   Route   `pb:"1"`
-	Settled Settled `pb:"2"`
+	Route   Route     `pb:"1"`
+	Settled Settled   `pb:"2"`
+	Plan    plan.Rank `pb:"3" since:"8"` // The leader has this one.
 }
 
 // RaftOffer answers a RaftInvite: Route.From is an empty replica, ready to be a learner.
