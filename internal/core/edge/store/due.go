@@ -19,7 +19,14 @@ func (rec *Store) Due(p *plan.Plan, began, expires unit.Time) unit.Time {
 }
 
 // Allowance is how long capacity stays held after it is Due, in case the time is ahead.
-func (rec *Store) Allowance() time.Duration { return rec.clock.Lead() + rec.clock.Count().Ahead() }
+// The clock bounds that by wall clocks, which may all have leapt. They then say nothing of how far ahead an earlier expiry was stated.
+func (rec *Store) Allowance() time.Duration {
+	lead, count := rec.clock.Lead(), rec.clock.Count()
+	if len(count.Leaps()) > 0 {
+		lead = max(lead, clock.MaxLead)
+	}
+	return lead + count.Ahead()
+}
 
 // HoldOfRenewal keeps the leaps so far from delaying the expiry that an entry gets now, and lets it keep the time that it had.
 func (rec *Store) HoldOfRenewal(p *plan.Plan, old *book.Entry) book.Hold {
