@@ -95,11 +95,18 @@ func TestAConfirmationAfterABreakMustFitTheQuotaAlone(t *testing.T) {
 		h.edge.Verdict = view.ClosedLog
 		h.step()
 	}
+	readQ := func(h *history) {
+		a := shown(10, h.expires)
+		a.Reservation.ID = "q"
+		h.call(0, call.Request{Op: call.Get, ID: "q"}, a)
+	}
 	judge(t, []story{
 		{"a later process's lowering that fits", "", func(h *history) { restore(h, 30); goOn(h); h.modify(20) }},
 		{"one that leaves the account overdrawn", check.Overdrawn, func(h *history) { restore(h, 29); goOn(h); h.modify(20) }},
 		{"its new id beside restored ones", check.Overdrawn, func(h *history) { restore(h, 10); goOn(h); h.take("new", 10, "l") }},
 		{"its lowering of what was granted before", "", func(h *history) { restore(h, 20); h.modify(20); goOn(h); h.modify(15) }},
+		{"its read of what a read confirmed before", "", func(h *history) { restore(h, 10); readQ(h); goOn(h); readQ(h) }},
+		{"its first read to confirm", check.Overdrawn, func(h *history) { restore(h, 10); goOn(h); readQ(h) }},
 		{"a lowering that fits", "", func(h *history) { restore(h, 20); h.modify(20) }},
 		{"one that does not", check.Overdrawn, func(h *history) { restore(h, 19); h.modify(20) }},
 		{"a new id that fits beside a confirmed one", "", func(h *history) { restore(h, 30); h.modify(20); h.take("new", 10, "l") }},

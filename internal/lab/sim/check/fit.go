@@ -14,7 +14,7 @@ import (
 // So an answer that confirms a reservation is also held to the quota alone: all that its incarnation has
 // live and has ever confirmed must fit on each of the reservation's links and class limits, within the horizon.
 // Before feature version 8, only the process that broke knows all that has been confirmed. In a later one the rest must then fit too,
-// unless the answer is about a reservation that the incarnation may have granted before. So it is too after an order to end a fence.
+// unless the answer is about a reservation that the incarnation may have taken quota for before. So it is too after an order to end a fence.
 
 // need is what an answer says that a process's quota on one link covers.
 type need struct {
@@ -40,16 +40,18 @@ func (c *Checker) checkConfirmed(o *op, r *reservation) {
 		if met() {
 			continue
 		}
-		n.use, r.in.mayUse[l] = c.use(r.in, l, o.order, r.in.marks || o.process.broke() || r.mayBeGrantedBefore(o))
+		n.use, r.in.mayUse[l] = c.use(r.in, l, o.order, r.in.marks || o.process.broke() || r.mayBeCoveredBefore(o))
 		if !met() {
 			o.process.needs = append(o.process.needs, n)
 		}
 	}
+	r.confirmed = true
 }
 
-// mayBeGrantedBefore reports whether an earlier request may have admitted or renewed the reservation in its incarnation.
-func (r *reservation) mayBeGrantedBefore(o *op) bool {
-	return slices.ContainsFunc(r.changes, func(earlier *op) bool {
+// mayBeCoveredBefore reports whether the incarnation has confirmed the reservation before, has moved it by itself, or may have admitted or renewed it.
+func (r *reservation) mayBeCoveredBefore(o *op) bool {
+	moved := !admits(o) && !sameLinks(r.restored.route, r.claim.route)
+	return r.confirmed || moved || slices.ContainsFunc(r.changes, func(earlier *op) bool {
 		return earlier.in == r.in && earlier.order < o.order && admits(earlier) && !earlier.void
 	})
 }

@@ -104,6 +104,7 @@ type reservation struct {
 
 	restored  charge       // A break brought it back with this.
 	touched   bool         // This incarnation has itself admitted or released the id.
+	confirmed bool         // An answer of this incarnation has shown it as confirmed, and has been held to the quota.
 	keptFrom  *incarnation // It counts since an operator ended this one's fence, and no answer has confirmed it yet.
 	ordered   bool         // An operator has ordered the end of the fence that covers it, and no answer has confirmed it since.
 	changedBy []*op        // These requests of other incarnations may have changed what was kept.
