@@ -44,14 +44,18 @@ var night = Trial{Name: "night", routed: true, gateways: true, machines: true, r
 		s.alarm("first", "resolved")
 		s.change("a longer lease", func(n *history.Network) { n.Lease += time.Millisecond })
 		s.wait(3)
+		cleared := s.Now()
 		s.alarm("second", "resolved")
 		s.wait(0.5)
 		s.alarm("second", "firing")
-		s.expectWay("end of the hold", ways[1], s.Now()+2*hold)
-		s.alarm("second", "resolved")
+		s.inTime("the flap", cleared+hold)
+		cleared = s.Now()
+		taken := s.alarm("second", "resolved")
+		s.expectWayBetween("end of the hold", ways[1], cleared+2*hold, taken+2*hold)
 
 		// A second outage of the first circuit outlasts the planned one, and everybody's memory.
 		outage("add", ways[0])()
+		s.inTime("the second outage", until)
 		s.until(until + time.Second)
 		s.kill("all", 0.2)
 		s.wait(settle)
@@ -86,24 +90,48 @@ func (s *stage) reroute(label, way string, command func()) {
 
 // expectWay records a change that the cluster is to make by itself at a time.
 func (s *stage) expectWay(label, way string, at time.Duration) {
-	s.NoteFault(history.Fault{Kind: history.Replanned, Label: label, Plan: s.takeWay(way), Start: at - skew, Began: at, Ending: at, Ended: at})
+	s.expectWayBetween(label, way, at, at)
 }
 
-// alarm posts what Alertmanager would about the second way.
-func (s *stage) alarm(name, status string) {
+func (s *stage) expectWayBetween(label, way string, first, last time.Duration) {
+	s.NoteFault(history.Fault{Kind: history.Replanned, Label: label, Plan: s.takeWay(way), Start: first - skew, Began: last, Ending: last, Ended: last})
+}
+
+// inTime fails the trial if a step has come too late for the routes that the script expects.
+func (s *stage) inTime(step string, by time.Duration) {
+	if late := s.Now() - by; late > 0 {
+		s.must(fmt.Errorf("%s came %v too late for the script", step, late))
+	}
+}
+
+// alarm posts what Alertmanager would about the second way, and like it sends that again after a server's error.
+// It returns when the last attempt began.
+func (s *stage) alarm(name, status string) (sent time.Duration) {
+	const patience, pause = 10 * time.Second, 0.1
 	body := fmt.Sprintf(`{"version":"4","status":%q,"alerts":[{"status":%[1]q,"fingerprint":%q,"labels":{"alertname":%[2]q,"headroom_outage":%q}}]}`, status, name, ways[1])
+	for first := s.Now(); ; s.wait(pause) {
+		sent = s.Now()
+		code, err := s.postAlerts(body)
+		if err == nil && code >= http.StatusInternalServerError && sent-first < patience {
+			continue
+		}
+		if s.must(err); code >= http.StatusMultipleChoices {
+			s.must(fmt.Errorf("the alarm %s, %s, got the status %d", name, status, code))
+		}
+		return sent
+	}
+}
+
+func (s *stage) postAlerts(body string) (status int, _ error) {
 	token, unread := s.cluster.token("admin")
 	request, err := http.NewRequestWithContext(s.ctx, http.MethodPost, fmt.Sprint(s.cluster.access.Gateways[traffic.Gateways[0]], "/alerts?hold=", hold), strings.NewReader(body))
-	if s.must(errors.Join(unread, err)); err != nil {
-		return
+	if err = errors.Join(unread, err); err != nil {
+		return 0, err
 	}
 	request.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/json"}}
 	response, err := http.DefaultClient.Do(request)
-	if s.must(err); err != nil {
-		return
+	if err != nil {
+		return 0, err
 	}
-	defer response.Body.Close()
-	if response.StatusCode >= http.StatusMultipleChoices {
-		s.must(fmt.Errorf("the alarm %s, %s, got %s", name, status, response.Status))
-	}
+	return response.StatusCode, response.Body.Close()
 }
