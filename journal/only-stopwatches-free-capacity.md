@@ -142,6 +142,16 @@ That was safe. But the edge called itself ready while it could confirm nothing o
 Keeping the time of asking in the boot mark would have been exact, but needs a new stored field. Instead a process takes a check-in's answer only once it has asked itself, which costs one round trip after such a crash.
 `TestACrashDuringACheckInLeavesNoHorizonInThePast` shows it.
 
+## A lead that was forgotten
+
+In chaos seed 230016963, an edge's time was 111 ms ahead when it stated an expiry. It knew from its peers' wall clocks that it might be, and would have held the room that much longer. Then every wall clock was stepped 351 ms ahead.
+The edge counted the 240 ms that its own time gained as a leap. But its bound on its lead fell to the usual 65 ms, since all clocks now agreed, and it freed the room 27 ms before the stated expiry. The whole ttl had run.
+
+The checker could have excused that, as stated times are only true while the clocks are. We took the edge to be wrong, since that expiry was stated while they were.
+While a leap stands, the edge now allows for the greatest lead that a trusted time can have, 250 ms. That holds room 185 ms longer, for about `max_ttl + lease` after a leap.
+
+If the others only join the fast clock, its time gains nothing, and it looks just as if their slow clocks had been put right. Always allowing 250 ms would cure that, at a cost in every sound cluster. It is a known issue.
+
 ## What stays
 
 - A wall clock may pull the time by up to 700 ppm with no gap, since that is how a slow stopwatch is corrected. Clocks that are all slewed ahead can therefore still shorten a ttl by 2.5 s in an hour. Holding every reservation for that long would cure it, at a cost in every sound cluster.

@@ -6,7 +6,7 @@ What a break restores is in use, if at all, only under a fence. It needs new quo
 
 | When | What must fit the quota | Without that, in `restored.pml` |
 | --- | --- | --- |
-| In the process that broke, before any `fence end` | The covered use. A read that does not say `unconfirmed` covers too. | |
+| In the process that broke, before any `fence end` | The covered use. A read that does not say `unconfirmed` covers too, [which is now rare](room-after-a-break.md#reads). | |
 | After an order to end a fence | All use. The fence's amount becomes quota, and restored traffic is using it. | `NO_WHOLE_AFTER_ORDER` overbooks. |
 | In a later process, before feature version 8 | All use. No log has the reads and repeats that covered. [From then on the log has them](room-after-a-break.md#a-restart). | `NO_WHOLE_AFTER_RESTART` overbooks. |
 

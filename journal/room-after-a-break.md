@@ -34,12 +34,19 @@ A link's only sharer is lent all that is free, since nobody else could use it.
 
 ### Reads
 
-A read that does not say `unconfirmed` vouches for the reservation, so it covers it for good. It does so only while the loan is whole. A listing then turns the loan into use, and neighbours that grow later cannot have that room.
-Not covering on a read would show every restored reservation as unconfirmed until the fence ends. This is left as a known issue.
+A read that does not say `unconfirmed` vouches for the reservation. A lost tail may have given its room to another, so a caller that reads it as confirmed and goes on using it needs new quota, for good.
 
-A model tester looked for a way out, and found none. A lost tail may have given the reservation's room to another, so a caller that reads it as confirmed and goes on using it needs new quota.
+At first a read confirmed whenever the loan was whole. One listing then turned the whole loan into use. In the audit's `comebacks`, whose load lists every edge, all 45 idle reservations were confirmed and the neighbour's first request got `LINK_FULL`.
+It also took a rule of its own to keep two listings of one moment alike (chaos seed 301466), since a read took its class's turn.
 
-Chaos seed 301466 showed two listings of one moment that disagreed. A read took its class's turn, and so changed the answer for the next reservation. A read now asks only whether all of a share's use has quota and is in turn, which no read can change. A steward deals a class no turns while all of it fits.
+| Option | Result |
+| --- | --- |
+| A read confirms, and the loan can still be recalled | It overbooks, as above. |
+| A read confirms on a link's only sharer | It still takes that edge's room from new ids of a more important class, and is one more case. Rejected on paper. |
+| A read confirms only where the edge is charged for all its use already (chosen) | A read takes no room and no turn. With 300 Mbps restored and listed, a neighbour is kept from 7 Mbps or so, in place of over 300. `comebacks` has its evidence again. |
+
+The price is that an idle restored reservation reads as `unconfirmed` until its fence ends, even on an empty link. No shipped client acts on that field. A program that waits for it before it renews would now wait in vain, which the changelog says.
+The audit used to demand that a read confirms wherever there is room. It now demands that of every renewal and repeat, as before, and of every read after one of those. In return, a read no longer excuses a neighbour's `LINK_FULL`.
 
 ### A restart
 
@@ -168,4 +175,21 @@ Some chaos trials end with a **comeback**: two edges with different classes lose
 With an edge that wants all that it has restored, 15 of 600 chaos seeds fail. With a steward that keeps no turns, 9 of 600 do.
 
 The model tester also broke three edges with three classes and groups, in any order, on 12 seeds each: with limits, listings, a leader that is killed, kills, a clean stop and a late return. No class lapsed while a lesser one renewed.
-That order does not hold through a second break, whose fence takes room that was kept, nor after `fence end`, which gives an edge its own fence whatever its classes. Nothing was overbooked in either.
+
+## A second break, or `fence end`
+
+The order does not hold through either, and nothing is overbooked. We looked for one rule that would cure this with the reads, and there is none, because the cause differs. A read took room that was free. Here no room is free. The shares below are of the link, in the known issue's test.
+
+| History | What holds the link when the calls ask |
+| --- | --- |
+| The calls' edge breaks again | The first fences have 65%, and the calls' second has 15%. Each may be in use by its own lost tail. Viewers that renewed in the last 20% have been promised it for a ttl. |
+| `fence end` for the viewers' edge only | The calls' fence has 40%. The operator has said that the viewers' 50% is in use, until their stated expiries. That leaves 10% for 40% of calls. |
+
+| Option | Why not |
+| --- | --- |
+| The viewers give way at renewal, as for a stranded call | A refused viewer keeps its room until its expiry, and the calls have no longer to run than that. Only a call that happens to outlast a viewer would be saved, while viewers would be refused for all. Not built. |
+| Keep room for the important classes to break once more | In the first history that leaves the viewers 5% in place of 20%, after every break, and a third break needs as much again. It does nothing for the second. |
+| `fence end` keeps only what is in turn | The rest is live traffic, so the link would be overbooked. |
+| End the viewers early | That breaks promise 2. |
+
+These were weighed on paper. What the operator can do is end the important edges' fences first.

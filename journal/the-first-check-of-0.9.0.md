@@ -44,10 +44,10 @@ The first correction added the second outage before the alarms. A second reader 
 But the audit's load also lists every edge, and [a listing that confirms a reservation takes its room](room-after-a-break.md#reads). All 45 were confirmed, and the neighbour's first request got `LINK_FULL`.
 The trial had its evidence when it was written. It probably lost that when restored reservations were lent quota sooner, so that a caller who renews only once keeps its session. That was not bisected.
 
-It would pass if its load stopped listing, which would only hide the bug. So the trial stays as it is, and the audit exits with 1 until a read stops taking room.
+It would pass if its load stopped listing, which would only hide the bug. So the trial stayed as it was, and the audit exited with 1 until a read stopped taking room.
 
 The second whole run was of 8ef1749d, in memory, and beside the chaos sweep at a load of over 100. So every trial missed 5 ms, 15 had false rejects, and seven had answers that took over a second. `comebacks` failed as before.
-`night` again reported wrong moves. The stewards' leaders kept changing, and the webhook answered one alarm's end with 503. The script does not send again, as Alertmanager would, so the cluster rightly kept that circuit down.
+`night` again reported wrong moves. The stewards' leaders kept changing, and the webhook answered one alarm's end with 503. The script did not send again, as Alertmanager would, so the cluster rightly kept that circuit down. It does now.
 Run by itself on the same build, `night` had only right answers, and a p99 of 5.8 ms. No other trial had a wrong answer in either run.
 
 ## A planted bug that shows sooner
@@ -57,7 +57,7 @@ The script passes without the planted bug, and neither it nor the checker has ch
 
 ## Chaos
 
-Three of 20,000 seeds failed in a sweep of 8ef1749d from seed 230,000,000. One reader looked at each trace, and nothing was changed for them, so all three still fail there.
+Three of 20,000 seeds failed in a sweep of 8ef1749d from seed 230,000,000. One reader looked at each trace.
 
 | Seed | Failure | What the trace shows |
 | --- | --- | --- |
@@ -65,6 +65,12 @@ Three of 20,000 seeds failed in a sweep of 8ef1749d from seed 230,000,000. One r
 | 230014947 | `stuck` | A steward's only member, n3, made the edge n2 a voter. 5 ms later n2 discarded its replica because "steward machines have taken over", by a roster in which it was still a learner. The pair had no leader at the end. |
 | 230016963 | `unbacked-quota` | Every wall clock was stepped 351 ms ahead. An edge then freed a reservation 27 ms before its stated expiry in true time, and 84 ms after its whole ttl had run. |
 
-The first looks like a fault of the checker. After such an order it lets a reservation carry on only if an admit or a renewal confirmed it before, and the log now remembers a read's confirmation too.
-The second is a hang in the product. Whether 0.8.0 has it was not checked.
-In the third, the expiry had been stated by a clock that was about 110 ms ahead. Whether the edge or the checker should allow for that is not decided.
+A second reader turned each into a script, and found the causes.
+
+**The first was a fault of the checker, but not the one that was guessed.** Stopping reads from confirming left the seed failing. The edge had moved the reservation to its path's new links, which takes quota like a renewal and is marked in the log.
+After an order to end a fence, the checker let only what a request had admitted or renewed carry on. `restored.pml` lets all that is covered. The checker now also accepts what the incarnation has moved or has shown as confirmed before, and still holds that to the quota.
+
+**The second was a hang in the product.** The operator had removed the steward machine, and the edge had yet to hear. It took the invitation, and then obeyed its old plan, under which no edge may hold a replica.
+An edge that was two plans behind could do the same on getting the one between. So an edge now offers a replica only if its plan lets it keep one, and is as new as the leader's, which the invitation names.
+
+**The third was [a lead that the edge forgot](only-stopwatches-free-capacity.md#a-lead-that-was-forgotten).**

@@ -292,8 +292,8 @@ type Reservation struct {
 	Kbps uint32 `protobuf:"varint,4,opt,name=kbps,proto3" json:"kbps,omitempty"`
 	// The bandwidth is held until this time, unless it is released first.
 	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
-	// The edge has restored it, and is not known to hold quota for it. It cannot be extended or changed until
-	// the edge does.
+	// The edge has restored it, and is not known to hold quota for it. An Extend, a Modify or a repeated Reserve
+	// asks for that quota, and is rejected if there is no room. A read does not ask.
 	Unconfirmed bool `protobuf:"varint,6,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// The next three are as they were given, but a class that was removed reads as the last one.
 	Class string `protobuf:"bytes,7,opt,name=class,proto3" json:"class,omitempty"`

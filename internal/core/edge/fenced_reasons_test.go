@@ -1,6 +1,7 @@
 package edge_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -59,18 +60,19 @@ func TestARenewalIsToldWhetherItsQuotaIsOnItsWay(t *testing.T) {
 	}
 }
 
-// This is expected to fail. A read that does not say unconfirmed vouches for the reservation, which then needs quota for good.
-func TestKnownIssueAListingAfterABreakTakesRoomForWhatNobodyRenews(t *testing.T) {
-	for _, listed := range []bool{false, true} {
-		c := newCluster(t, network{})
-		c.openSessions("bare", 30)
-		c.doubt()
-		if listed {
-			c.list(0, "")
-		}
-		others, _ := c.fill(1, "bare", sessionRate)
-		if idle := 1000*mbps - c.share(0, mainLink).Fenced - sessionRate*unit.Kbps(len(others)); (idle >= 300*mbps) != listed {
-			t.Errorf("while listed is %t, %d kbps are kept from another edge", listed, idle)
-		}
+func TestReadsAfterABreakTakeNoRoomForWhatNobodyRenews(t *testing.T) {
+	c := newCluster(t, network{})
+	held := c.openSessions("bare", 30)
+	c.doubt()
+	if confirmed := c.confirmedIDs(); len(confirmed) > 0 || !c.get(0, held[0].ID).Unconfirmed {
+		t.Errorf("reads confirm %v", confirmed)
+	}
+	c.atOnce(0, extending(held[0]))
+	if confirmed := c.confirmedIDs(); !slices.Equal(confirmed, []string{held[0].ID}) {
+		t.Errorf("after one renewal, reads confirm %v", confirmed)
+	}
+	others, _ := c.fill(1, "bare", sessionRate)
+	if idle := 1000*mbps - c.share(0, mainLink).Fenced - sessionRate*unit.Kbps(1+len(others)); idle > 50*mbps {
+		t.Errorf("%d kbps are kept from another edge", idle)
 	}
 }

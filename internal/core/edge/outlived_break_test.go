@@ -129,6 +129,8 @@ func TestAnEventConfirmsWhatWaitedForALimitThatWasLiftedWhileItsEdgeWasDown(t *t
 	c.Net.Blocked = nil
 	c.ready(0)
 	c.Run(3 * time.Second)
+	c.atOnce(0, regaining(held))
+	c.Run(2 * time.Second)
 	c.expectStory(page.After, held.ID, told{call.Changed, false})
 }
 

@@ -161,9 +161,9 @@ func (c *cluster) settledListing() map[string]call.Reservation {
 	}
 }
 
-// overdrawn reports whether the first edge uses more than its quota of some link or limit.
+// overdrawn reports whether some of the first edge's use of a link or limit has no quota of its own.
 func (c *cluster) overdrawn() bool {
 	return slices.ContainsFunc(c.node(0).Edge().Accounts, func(a view.Account) bool {
-		return slices.ContainsFunc(slices.Concat(a.Links, a.Limits), func(s view.Share) bool { return s.Used > s.Quota })
+		return slices.ContainsFunc(slices.Concat(a.Links, a.Limits), func(s view.Share) bool { return s.Used > s.Quota || s.Excused > 0 })
 	})
 }

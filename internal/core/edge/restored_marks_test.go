@@ -20,12 +20,9 @@ func (c *cluster) expectCharged(sessions int) {
 }
 
 func TestAConfirmationOutlastsAPowerCutAtItsAnswer(t *testing.T) {
-	reading := func(r call.Reservation) call.Request { return call.Request{Op: call.Get, ID: r.ID} }
 	for name, confirming := range map[string]func(call.Reservation) call.Request{
-		"a read":    reading,
 		"a repeat":  regaining,
 		"a renewal": extending,
-		"a listing": func(call.Reservation) call.Request { return call.Request{Op: call.List, Limit: 1} },
 		"a batch": func(r call.Reservation) call.Request {
 			return call.Request{Op: call.Atomic, Parts: []call.Request{regaining(r)}}
 		},
@@ -47,12 +44,41 @@ func TestAConfirmationOutlastsAPowerCutAtItsAnswer(t *testing.T) {
 	}
 }
 
+// An edge is charged for all that it has on a link which its paths have left, so a read confirms there. That must last if the link comes back.
+func TestAReadsConfirmationOutlastsAPowerCutAtItsAnswer(t *testing.T) {
+	for name, reading := range map[string]func(call.Reservation) call.Request{
+		"a read":    func(r call.Reservation) call.Request { return call.Request{Op: call.Get, ID: r.ID} },
+		"a listing": func(call.Reservation) call.Request { return call.Request{Op: call.List, Owner: "first"} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, network{})
+			onUp := func(r *call.Request) { r.Links = []string{"up"} }
+			held := c.openSessions("", 1, onUp, ownedBy("first"))
+			c.openSessions("", 9, onUp)
+			c.openSessions("bare", 1) // While that has no quota, the edge goes on telling the confirmed ones apart.
+			c.doubt()
+			c.apply(network{tv: "[main]"})
+			answer := &c.send(0, reading(held[0]))[0]
+			if !c.Await(time.Second, 10*time.Microsecond, func() bool { return answer.Outcome == call.OK }) {
+				t.Fatalf("the answer is %+v", answer)
+			}
+			c.Machines[0].Crash(func(disk.LogID, int) int { return 0 })
+			c.start(0)
+			c.ready(0)
+			c.apply(network{})
+			if s := c.share(0, up); s.Used != 10*sessionRate || s.Excused != 9*sessionRate {
+				t.Errorf("%d of %d kbps are excused", s.Excused, s.Used)
+			}
+		})
+	}
+}
+
 // Nothing is listed here, since the events that follow a listing would mark the entry again.
 func TestACompactionKeepsTheMarks(t *testing.T) {
 	c := newCluster(t, network{})
 	held := c.openSessions("bare", 10)
 	c.doubt()
-	c.get(0, held[0].ID)
+	c.atOnce(0, regaining(held[0]))
 	c.stopCleanly()
 	c.Machines[0].Disk.Wipe()
 	c.start(0)

@@ -77,8 +77,9 @@ func TestEndingAFenceDropsNothingAndMakesNoEvent(t *testing.T) {
 
 func TestEventsTakeBackWhatAListingShowedAsUnconfirmed(t *testing.T) {
 	c := newCluster(t, network{})
-	c.must(0, c.reserve("alt", mbps))
+	confirmed := c.must(0, c.reserve("alt", mbps))
 	_, held := c.overdraw()
+	c.atOnce(0, regaining(confirmed))
 	cursor := c.ask(0, call.Request{Op: call.List}).Page.After
 	c.reboot()
 	c.endFences()

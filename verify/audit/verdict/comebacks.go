@@ -56,7 +56,7 @@ func (j *judge) checkUrgentRenewals() {
 }
 
 // checkUnaskedRoom wants an edge that has not broken to find ByHand full only if that is so by its fences,
-// by what other edges have confirmed since their breaks, and by all else that is held there.
+// by what has asked to go on at other edges since their breaks, and by all else that is held there.
 func (j *judge) checkUnaskedRoom() {
 	const sampleAge = time.Second
 	for op := range j.lastCalls(history.Reserve) {
@@ -67,7 +67,7 @@ func (j *judge) checkUnaskedRoom() {
 		for _, h := range j.holds[history.ByHand] {
 			lost := j.lastLoss(h.edge, op.Sent)
 			asked := slices.ContainsFunc(h.story, func(o *history.Op) bool {
-				return o.Done > lost && o.Sent < op.Done && (o.Call == history.Extend || o.Outcome == history.Live && !o.Got.Unconfirmed)
+				return o.Done > lost && o.Sent < op.Done && (o.Call == history.Extend || o.Outcome == history.Live && !reads(o))
 			})
 			switch {
 			case !overlapping(op.Sent, op.Done)(h.held):

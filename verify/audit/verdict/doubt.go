@@ -88,10 +88,13 @@ func (j *judge) checkIncarnations(edge string) {
 }
 
 // withheld is an answer that does not vouch for a live reservation, with the last one that showed it.
-type withheld struct{ op, shown *history.Op }
+type withheld struct {
+	op, shown *history.Op
+	story     story
+}
 
 // checkUnconfirmed lets an edge withhold its word only until it has checked in after a start or a refounding,
-// or after a break, on a link that lacks room for what it has restored.
+// or after a break, on a link that lacks room for what it has restored. Under a fence it may also wait to be asked.
 func (j *judge) checkUnconfirmed() {
 	held, fenced, starting := map[string]level{}, map[string][]span{}, map[string][]span{}
 	for link := range j.Network.Links {
@@ -109,13 +112,20 @@ func (j *judge) checkUnconfirmed() {
 		overdrawn := j.lastLoss(op.Edge, op.Done) != 0 && slices.ContainsFunc(j.linksOf(w.shown), full)
 		switch {
 		case slices.ContainsFunc(starting[op.Edge], during), j.awaitsNewLink(w):
-		case overdrawn && slices.ContainsFunc(fenced[op.Edge], during):
+		case (overdrawn || j.isUnasked(w)) && slices.ContainsFunc(fenced[op.Edge], during):
 		case overdrawn && slices.ContainsFunc(j.losses, func(l *loss) bool { return l.edge == op.Edge && l.Label != history.Reboot && l.Start < op.Done }):
 			j.Evidence[Overdrafts]++ // A tail may have released what is restored, and returned its quota.
 		default:
 			j.violate(Unconfirmed, "%s did not vouch for %s: %v", op.Edge, op.ID, op)
 		}
 	}
+}
+
+// isUnasked reports whether a read shows what a break has restored, and no answer has vouched for since.
+func (j *judge) isUnasked(w withheld) bool {
+	return reads(w.op) && slices.ContainsFunc(j.losses, func(l *loss) bool {
+		return l.edge == w.op.Edge && fences(l.Fault) && l.Start < w.op.Done && w.story.confirmed(l.Fault) > w.op.Sent
+	})
 }
 
 // awaitsNewLink reports whether a renewal was put off for a link that a new plan has just put on its path. The reservation does not lie there yet,

@@ -309,7 +309,7 @@ func (j *judge) checkLive(s story, op *history.Op, k known) (Name, string) {
 		return WrongTerms, "was granted other terms than it asked"
 	}
 	if op.Got.Unconfirmed {
-		j.unconfirmed = append(j.unconfirmed, withheld{op, op})
+		j.unconfirmed = append(j.unconfirmed, withheld{op, op, s})
 	}
 	if k.kept != nil {
 		j.Evidence[liveReads]++
@@ -371,7 +371,7 @@ func (j *judge) checkDenial(s story, op *history.Op, k known) (Name, string) {
 	case denies && op.Revision == 0 && !op.Original && j.surelyInDoubt(op):
 		return WrongNotFound, "denies an id that the edge cannot know about"
 	case op.LeavesOpen() && op.Call != history.Modify && live(k.kept):
-		j.unconfirmed = append(j.unconfirmed, withheld{op, s.lastShown(op)})
+		j.unconfirmed = append(j.unconfirmed, withheld{op, s.lastShown(op), s})
 		return "", ""
 	case givesWay(op) && !j.mayGiveWay(s, op):
 		return Refused, "gave way, though nothing calls for that"

@@ -17,6 +17,12 @@ func (s *script) unconfirmedLater(frozen history.Kbps) {
 	s.show(6.5, history.Get, "a1", 60, 7).Got.Unconfirmed = true
 }
 
+// putOffLater is unconfirmedLater, and then has a refuse to vouch for a repeat.
+func (s *script) putOffLater(frozen history.Kbps) {
+	s.unconfirmedLater(frozen)
+	s.refuse(6.6, "a1", 60, history.Rejected).Reason = history.CatchingUp
+}
+
 // tailOfTwo has a admit a2 and then a3 in the last 100 ms before a wipe, and restore the ones that are named.
 func (s *script) tailOfTwo(restored ...string) {
 	s.wiped()
@@ -132,8 +138,15 @@ var tailCases = []example{
 
 	{"a lost release outlasts the fence unconfirmed", right, func(s *script) { s.lostRelease(); s.unconfirmedAt(5) }},
 	{"the fence's end confirms it", Overbooked, func(s *script) { s.lostRelease(); s.show(5, history.Get, "a1", 60, 6) }},
-	{"unconfirmed for want of room beside its fence", right, func(s *script) { s.wiped(); s.unconfirmedLater(35) }},
-	{"unconfirmed with room beside it", Unconfirmed, func(s *script) { s.wiped(); s.unconfirmedLater(34) }},
+	{"put off for want of room beside its fence", right, func(s *script) { s.wiped(); s.putOffLater(35) }},
+	{"put off with room beside it", Unconfirmed, func(s *script) { s.wiped(); s.putOffLater(34) }},
+	{"unconfirmed while nobody asks", right, func(s *script) { s.wiped(); s.unconfirmedLater(34) }},
+	{"unconfirmed again with room", Unconfirmed, func(s *script) {
+		s.wiped()
+		s.admit(1.2, "a2", 1, 7)
+		s.show(5, history.Extend, "a2", 1, 7)
+		s.show(6.5, history.Get, "a2", 1, 7).Got.Unconfirmed = true
+	}},
 	{"unconfirmed long after a refounding", Unconfirmed, func(s *script) { s.event(history.Fault{Kind: history.Refounded}, 4); s.unconfirmedLater(35) }},
 	{"unconfirmed long after a power loss", Unconfirmed, func(s *script) { s.fault(history.Crash, "power-off", 2, 3); s.unconfirmedAt(5.6) }},
 	{"a repeat is put off after a break", right, func(s *script) { s.wiped(); s.refuse(4, "a1", 60, history.Rejected).Reason = history.CatchingUp }},

@@ -167,11 +167,9 @@ func (s *Share) unfenced() unit.Kbps { return s.Capacity - s.fenced() - s.charge
 // Lacking reports whether the share's restored reservations could not all renew.
 func (s *Share) Lacking() bool { return s.short() || s.Overdrawn() && s.excused > s.room() }
 
-// Scarce reports whether the share's quota is too little to confirm restored reservations that do not ask.
-func (s *Share) Scarce() bool {
-	r := s.renewals
-	return s.Overdrawn() || s.Excuses() && r != nil && len(r.upTo) > 0 && s.used > slices.Min(r.upTo)
-}
+// Scarce reports whether some of the share's use has no quota of its own. A restored reservation is then confirmed only if it asks,
+// since that takes its room a second time. What is only lent may be another edge's next request.
+func (s *Share) Scarce() bool { return s.Overdrawn() || s.Excuses() }
 
 // awaited is the least quota that restored reservations wait for, or zero.
 func (s *Share) awaited() unit.Kbps {

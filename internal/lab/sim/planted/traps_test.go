@@ -28,7 +28,7 @@ var trapBugs = []bug{
 		"edge/quota/restored.go", "return q.Covered(s)+more <= s.quota()", "return BUG || q.Covered(s)+more <= s.quota()"},
 	{"a later process counts only what it knows to be confirmed", check.Overdrawn, byChaos,
 		"edge/edge.go", "if out.Kind == view.Broke || e.state.Breaks.Apart {", "if out.Kind == view.Broke || e.state.Breaks.Apart || BUG && e.state.Breaks.InDoubt {"},
-	{"the log does not mark what a read has confirmed", check.UnbackedQuota, "TestWhatWasReadAfterABreakKeepsItsQuotaThroughARestart",
+	{"the log does not mark what a repeat has confirmed", check.UnbackedQuota, "TestWhatWasConfirmedAfterABreakKeepsItsQuotaThroughARestart",
 		"edge/charge/cover.go", "b.RecordCover(k)", "if !BUG { b.RecordCover(k) }"},
 	{"what a steward has given away is renewed", check.Revived, "TestAnEdgeWhoseClocksStoodStillConfirmsNothingThatWasReclaimed",
 		"edge/quota/checkin.go", "case m.Epoch > 0 && !m.Open", "case !BUG && m.Epoch > 0 && !m.Open"},

@@ -189,19 +189,17 @@ func (s *stage) hold(edge unit.NodeID, percent int, class string, rate unit.Kbps
 	return ids
 }
 
-func TestWhatWasReadAfterABreakKeepsItsQuotaThroughARestart(t *testing.T) {
+func TestWhatWasConfirmedAfterABreakKeepsItsQuotaThroughARestart(t *testing.T) {
 	scriptOn(t, untrustedRanks(plan.Whole), 2, func(s *stage) {
 		ids := s.hold(0, 30, "tv", viewerRate)
 		s.Machines[0].PowerOff()
 		s.Start(0)
 		s.Run(5 * time.Second)
-		for _, id := range ids[:20] {
-			s.ask(0, call.Request{Op: call.Get, ID: id})
-		}
+		s.confirm(0, ids[:20]...)
 		s.Machines[0].Kill()
 		s.Start(0)
 		s.Run(5 * time.Second)
-		s.hold(1, int((capacity-s.Books(core).Fenced)/viewerRate)-26, "tv", viewerRate) // The room of the unread ones is free, but for a few.
+		s.hold(1, int((capacity-s.Books(core).Fenced)/viewerRate)-26, "tv", viewerRate) // The room of the unconfirmed ones is free, but for a few.
 		var renewed []string
 		for range 3 {
 			for _, id := range slices.Backward(ids) {
@@ -212,7 +210,7 @@ func TestWhatWasReadAfterABreakKeepsItsQuotaThroughARestart(t *testing.T) {
 			s.Run(time.Second)
 		}
 		if len(renewed) < 25 || slices.ContainsFunc(ids[:20], func(id string) bool { return !slices.Contains(renewed, id) }) {
-			s.fatalf("of %v, of which the first 20 were read, these renew: %v", ids, renewed)
+			s.fatalf("of %v, of which the first 20 were confirmed, these renew: %v", ids, renewed)
 		}
 	})
 }

@@ -262,6 +262,7 @@ func TestAForgedCopyIsNotRestored(t *testing.T) {
 				if s.Run(time.Second); !fetched {
 					s.fatalf("it has taken the thief's copy")
 				}
+				s.confirm(victim, ids...)
 				s.expectOrdinary(victim, ids)
 			})
 		})

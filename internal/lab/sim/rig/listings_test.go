@@ -29,8 +29,8 @@ func TestAnEventTakesBackAListedOverdraftThatEndsBeforeAStewardHasAnswered(t *te
 		s.obtain(5*time.Second, "a release", edge, call.Request{Op: call.Release, ID: large.ID})
 		s.Run(time.Second)
 		s.Net.Blocked = nil
-		s.within(10*time.Second, "it is confirmed", func() bool { return !s.get(edge, small.ID).Reservation.Unconfirmed })
-		s.Run(time.Second)
+		s.confirm(edge, small.ID)
+		s.Run(2 * time.Second)
 		s.expectEvents(edge, page.After, 2, 0)
 	})
 }
