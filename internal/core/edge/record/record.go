@@ -34,11 +34,12 @@ const (
 	NoteInPlace                     // See InPlace and Marked.
 	NoteBurials                     // It holds Burials.
 	NoteOverflow                    // It holds an Overflow.
+	NoteAccount                     // It holds an Account.
 )
 
 // StoredTypes lists the structs that notes hold.
 func StoredTypes() []any {
-	return []any{new(State), new(RouteNote), new(LinkName), new(wire.LinkState), new(Events), new(Witness), new(Refutation), new(VolumeRoute), new(Burials), new(Overflow)}
+	return []any{new(State), new(RouteNote), new(LinkName), new(wire.LinkState), new(Events), new(Witness), new(Refutation), new(VolumeRoute), new(Burials), new(Overflow), new(Account)}
 }
 
 // RouteNote gives a route its number in the log.
@@ -146,6 +147,7 @@ type Head struct {
 	Unconfirmed unit.Time
 	Redating    bool
 	Burials     []Burials
+	Accounts    Accounts
 }
 
 // BeginEra lets the records from here on be read without any before them, as at a base or a start.
@@ -159,6 +161,7 @@ func (c *Encoder) BeginEra(h *Head) {
 	for i := range h.Burials {
 		c.Note(NoteBurials, &h.Burials[i])
 	}
+	c.accounts(h.Accounts)
 	c.Marks(NoteListed, h.Listed...)
 	if h.Unconfirmed != 0 {
 		c.Word(NoteUnconfirmed, uint64(h.Unconfirmed))

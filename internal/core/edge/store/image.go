@@ -30,6 +30,7 @@ type Image struct {
 	Links     linkStates
 	listed    routes.Listed
 	State     *record.State
+	Accounts  record.Accounts
 	Refuted   record.Refutation
 	InPlace   bool       // See record.InPlace.
 	Marked    bool       // See record.Marked.
@@ -61,7 +62,7 @@ func NewImage(has Memory) *Image {
 
 func (m *Image) Head() *record.Head {
 	return &record.Head{
-		State: *m.State, Watermark: m.Watermark, Events: m.History.Note(),
+		State: *m.State, Watermark: m.Watermark, Events: m.History.Note(), Accounts: m.Accounts,
 		Links: m.Links, Listed: slices.Collect(maps.Keys(m.listed)), Unconfirmed: m.unconfirmed, Redating: m.redating, Burials: m.Burials.After(m.Watermark),
 	}
 }
@@ -168,6 +169,8 @@ func (m *Image) Note(tag byte, body []byte) error {
 		return decoding(body, m.History.ReplayNote)
 	case record.NoteWitness:
 		return decoding(body, func(w record.Witness) { m.State.Witnessed.Take(w) })
+	case record.NoteAccount:
+		return decoding(body, m.Accounts.Take)
 	case record.NoteBurials:
 		return decoding(body, func(b record.Burials) { *m.Burials.of(b.Tenant, b.Until, m.Watermark) = b })
 	case record.NoteOverflow:
@@ -198,6 +201,9 @@ func (m *Image) replayState(body []byte) error {
 	err := codec.Unmarshal(body, m.State)
 	if m.State.Lineage.Head().Run != was.Run {
 		m.Refuted, m.InPlace, m.Marked = record.Refutation{}, false, false
+	}
+	if m.State.Lineage.Head().Run != was.Run || !m.State.Trusted {
+		m.Accounts = nil
 	}
 	if m.State.Lineage.Head().Incarnation != was.Incarnation {
 		m.Book.Uncover()

@@ -28,6 +28,8 @@ type Store struct {
 
 	SpareWorth func() int // The log and the memory can well afford so much more Worth.
 
+	ChangedAccounts func() []record.Account // It returns the parts that the next frame must have.
+
 	Branch uint64 // Unless it is zero, the next event begins a stream of this name.
 }
 
@@ -93,15 +95,26 @@ func (rec *Store) EndFrame(witnesses record.Witnesses) unit.Mark {
 		rec.stateDue = false
 		rec.enc.State(*rec.State)
 	}
+	rec.logAccounts()
 	rec.State.Lineage.Reach(rec.log.Next())
 	rec.Watermark = rec.clock.Now()
 	rec.enc.EndFrame(rec.log.Next(), rec.Watermark)
 	return rec.State.Lineage.Head()
 }
 
+func (rec *Store) logAccounts() {
+	if !rec.State.Trusted {
+		rec.Accounts = nil
+	}
+	for _, a := range rec.ChangedAccounts() {
+		rec.Accounts.Take(a)
+		rec.enc.Note(record.NoteAccount, &a)
+	}
+}
+
 // Open readies a replayed image for a run.
 func Open(m *Image, log *commitlog.Log, c *clock.Clock, pacer *work.Pacer) *Store {
-	rec := &Store{Image: m, enc: record.NewEncoder(log), log: log, clock: c, pacer: pacer}
+	rec := &Store{Image: m, enc: record.NewEncoder(log), log: log, clock: c, pacer: pacer, ChangedAccounts: func() []record.Account { return nil }}
 	m.noted, rec.count.measures = nil, c.Count().Measures()
 	m.listed.Recall(&m.Routes)
 	return rec

@@ -1,0 +1,35 @@
+package record
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"headroom/internal/core/disk"
+)
+
+// Account is one part of the edge's accounts with its stewards, under the key and in the form that the boot mark has it.
+// Only the log of a trusted disk has any, and only those of the run that is writing.
+type Account struct {
+	Kind  disk.Kind `pb:"1" since:"8"`
+	N     uint32    `pb:"2" since:"8"`
+	Value []byte    `pb:"3" since:"8"`
+}
+
+// Accounts has the latest value of each part.
+type Accounts map[disk.LogID][]byte
+
+// Take replaces a part.
+func (all *Accounts) Take(a Account) {
+	if *all == nil {
+		*all = Accounts{}
+	}
+	(*all)[disk.LogID{Kind: a.Kind, N: a.N}] = a.Value
+}
+
+func (c *Encoder) accounts(all Accounts) {
+	byKey := func(a, b disk.LogID) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.N, b.N)) }
+	for _, key := range slices.SortedFunc(maps.Keys(all), byKey) {
+		c.Note(NoteAccount, &Account{key.Kind, key.N, all[key]})
+	}
+}
