@@ -715,7 +715,9 @@ type EndFencesRequest struct {
 	// Answer once the edge has taken the order. GetEdge then shows when it has been carried out.
 	NoWait bool `protobuf:"varint,4,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
 	// The names of the fences to end, from GetEdge. Empty means those that are not `earlier`.
-	Fences        []string `protobuf:"bytes,5,rep,name=fences,proto3" json:"fences,omitempty"`
+	Fences []string `protobuf:"bytes,5,rep,name=fences,proto3" json:"fences,omitempty"`
+	// The disks that held the fenced quota will never start again. Without this, the call fails while a trusted one has a lease left.
+	NeverAgain    bool `protobuf:"varint,6,opt,name=never_again,json=neverAgain,proto3" json:"never_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,6 +787,13 @@ func (x *EndFencesRequest) GetFences() []string {
 	return nil
 }
 
+func (x *EndFencesRequest) GetNeverAgain() bool {
+	if x != nil {
+		return x.NeverAgain
+	}
+	return false
+}
+
 type EndFencesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -825,8 +834,10 @@ type ForfeitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Edge  string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
 	// If set, the call fails if a steward has heard from the edge after this time.
-	SilentSince   *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=silent_since,json=silentSince,proto3" json:"silent_since,omitempty"`
-	Basis         []byte                 `protobuf:"bytes,3,opt,name=basis,proto3" json:"basis,omitempty"`
+	SilentSince *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=silent_since,json=silentSince,proto3" json:"silent_since,omitempty"`
+	Basis       []byte                 `protobuf:"bytes,3,opt,name=basis,proto3" json:"basis,omitempty"`
+	// None of the edge's disks will ever start again. Without this, the call fails while a trusted one has a lease left.
+	NeverAgain    bool `protobuf:"varint,4,opt,name=never_again,json=neverAgain,proto3" json:"never_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -882,6 +893,13 @@ func (x *ForfeitRequest) GetBasis() []byte {
 	return nil
 }
 
+func (x *ForfeitRequest) GetNeverAgain() bool {
+	if x != nil {
+		return x.NeverAgain
+	}
+	return false
+}
+
 type ForfeitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Opaque. It is what the plan must record, or a refounding that none of a steward's disks survive would undo the order.
@@ -934,6 +952,8 @@ type AttestRequest struct {
 	Basis []byte                 `protobuf:"bytes,3,opt,name=basis,proto3" json:"basis,omitempty"`
 	// The edge's start does without these backups' copies, and loses whatever only they have.
 	GiveUpBackups []string `protobuf:"bytes,4,rep,name=give_up_backups,json=giveUpBackups,proto3" json:"give_up_backups,omitempty"`
+	// With DISK_INTACT: the disk that this one was copied from will never start again. Without this, the call fails while that has a lease left.
+	NeverAgain    bool `protobuf:"varint,5,opt,name=never_again,json=neverAgain,proto3" json:"never_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -994,6 +1014,13 @@ func (x *AttestRequest) GetGiveUpBackups() []string {
 		return x.GiveUpBackups
 	}
 	return nil
+}
+
+func (x *AttestRequest) GetNeverAgain() bool {
+	if x != nil {
+		return x.NeverAgain
+	}
+	return false
 }
 
 type AttestResponse struct {
@@ -1533,25 +1560,31 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\tdisk_lost\x18\x04 \x01(\bR\bdiskLost\x12\x16\n" +
 	"\x06change\x18\x05 \x01(\fR\x06change\x12+\n" +
 	"\x11abandoned_exports\x18\x06 \x03(\tR\x10abandonedExports\"\x15\n" +
-	"\x13ProposePlanResponse\"\x92\x01\n" +
+	"\x13ProposePlanResponse\"\xb3\x01\n" +
 	"\x10EndFencesRequest\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12#\n" +
 	"\rkeep_restored\x18\x02 \x01(\bR\fkeepRestored\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\tR\x05start\x12\x17\n" +
 	"\ano_wait\x18\x04 \x01(\bR\x06noWait\x12\x16\n" +
-	"\x06fences\x18\x05 \x03(\tR\x06fences\"\x13\n" +
-	"\x11EndFencesResponse\"y\n" +
+	"\x06fences\x18\x05 \x03(\tR\x06fences\x12\x1f\n" +
+	"\vnever_again\x18\x06 \x01(\bR\n" +
+	"neverAgain\"\x13\n" +
+	"\x11EndFencesResponse\"\x9a\x01\n" +
 	"\x0eForfeitRequest\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12=\n" +
 	"\fsilent_since\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vsilentSince\x12\x14\n" +
-	"\x05basis\x18\x03 \x01(\fR\x05basis\")\n" +
+	"\x05basis\x18\x03 \x01(\fR\x05basis\x12\x1f\n" +
+	"\vnever_again\x18\x04 \x01(\bR\n" +
+	"neverAgain\")\n" +
 	"\x0fForfeitResponse\x12\x16\n" +
-	"\x06record\x18\x01 \x01(\fR\x06record\"\x88\x01\n" +
+	"\x06record\x18\x01 \x01(\fR\x06record\"\xa9\x01\n" +
 	"\rAttestRequest\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12%\n" +
 	"\x04disk\x18\x02 \x01(\x0e2\x11.headroom.v1.DiskR\x04disk\x12\x14\n" +
 	"\x05basis\x18\x03 \x01(\fR\x05basis\x12&\n" +
-	"\x0fgive_up_backups\x18\x04 \x03(\tR\rgiveUpBackups\"\x10\n" +
+	"\x0fgive_up_backups\x18\x04 \x03(\tR\rgiveUpBackups\x12\x1f\n" +
+	"\vnever_again\x18\x05 \x01(\bR\n" +
+	"neverAgain\"\x10\n" +
 	"\x0eAttestResponse\"i\n" +
 	"\x13SetLinkStateRequest\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x12\n" +
