@@ -143,7 +143,7 @@ func play(hosting bool, rounds int, m meter) {
 	ask := func(kind string, number int, r call.Request) {
 		r.ID = fmt.Sprintf("%036d", number)
 		for _, machine := range []*world.Machine{w.Machines[owner], w.Machines[self]} {
-			machine.Do(func() {
+			machine.Ask(func() {
 				machine.Process.Submit(0, &r)
 				measured.kind = kind
 			})

@@ -55,6 +55,7 @@ type Edge struct {
 	registered  unit.Mark    // The log was synced this far when home checked the run in. It is zero until then.
 	dismissal   *call.Answer // It is set once the run has been abandoned.
 
+	choresAt      unit.Mono // What a routine step passes over is due then.
 	adoption      *quota.Adoption
 	planConfirmed bool // At some time after a peer had named its plan to this process, the edge's was current.
 }
@@ -171,12 +172,28 @@ func (e *Edge) flush() unit.Mono {
 	e.planConfirmed = e.planConfirmed || e.heardPlan != plan.Rank{} && e.planCurrent()
 	e.frames.MeasureSpace()
 	e.desk.AdvanceForfeit()
-	wake := min(e.reviewDoubt(), e.desk.Work(now), e.quota.Review(now), e.quota.Flush(now), e.frames.FeedBackups(now))
-	wake = min(wake, e.frames.Commit(now, e.quota.WitnessFrameAt()))
+	e.choresAt = min(e.reviewDoubt(), e.desk.Work(now))
+	wake := e.followRequests(now)
+	e.choresAt = min(e.choresAt, e.frames.FeedBackups(now))
+	wake = min(wake, e.commit(now))
 	if e.log.Sealed() {
 		e.offerSlack()
 	}
 	return wake
+}
+
+// followRequests does what any request, or the sync of its frame, may call for before the next frame.
+func (e *Edge) followRequests(now unit.Mono) unit.Mono {
+	return min(e.desk.Attend(now), e.quota.Review(now), e.quota.Flush(now))
+}
+
+func (e *Edge) commit(now unit.Mono) unit.Mono {
+	return min(e.choresAt, e.frames.Commit(now, e.quota.WitnessFrameAt()))
+}
+
+// settled reports whether requests and syncs can give work to nothing but followRequests and commit.
+func (e *Edge) settled() bool {
+	return e.serves() && e.adoption == nil && !e.state.Breaks.InDoubt && e.desk.Settled() && e.frames.Shipper.Settled()
 }
 
 // close stops the answering of requests, and begins to end the run.

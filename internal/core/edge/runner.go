@@ -333,6 +333,16 @@ func (r *Runner) Flush() unit.Mono {
 	return wake
 }
 
+// Settled reports whether FlushRoutine may stand for Flush, if only requests and syncs have come since that, and the time that it returned has not.
+func (r *Runner) Settled() bool { return r.idle() || r.edge != nil && r.edge.settled() }
+
+// FlushRoutine does what requests and syncs call for, and returns when to flush again.
+func (r *Runner) FlushRoutine() unit.Mono {
+	e, now := r.edge, r.clock.Mono()
+	r.markClock()
+	return min(e.followRequests(now), e.commit(now))
+}
+
 // markClock leaves the time for the next process of this boot, but not a time that has leapt before the log says so.
 func (r *Runner) markClock() {
 	memo := r.clock.Memo()

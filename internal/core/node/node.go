@@ -1,7 +1,7 @@
 // Package node is everything that one process does, as a single state machine: its edge, the
 // steward replicas that it hosts, and the backups that it keeps. It has no goroutines, clocks
 // or sockets. The daemon and the simulator drive it in the same way: at each wake-up Advance,
-// then any inputs, then Flush.
+// then any inputs, then Flush. Any other call that changes the node goes with a Stir.
 package node
 
 import (
@@ -70,6 +70,7 @@ type Node struct {
 	shelf    *shelf.Shelf
 	post     *bundler
 	plans    *planlog.Log
+	rest     rest
 	duty     duty
 	reach    reach
 	alone    bool      // The whole cluster is stopping.
@@ -190,6 +191,7 @@ func (n *Node) Take(t call.Ticket, r *call.Request) (kept bool) {
 		n.env.Answer(t, &call.Answer{Outcome: call.Unavailable, Cause: "the edge is retired"})
 		return false
 	}
+	n.rest.note(request)
 	kept = n.edge.Submit(t, r)
 	n.edge.Deliver()
 	return kept
@@ -197,6 +199,7 @@ func (n *Node) Take(t call.Ticket, r *call.Request) (kept bool) {
 
 // Receive takes a message from another node, or from this one.
 func (n *Node) Receive(from unit.NodeID, m wire.Message) {
+	n.rest.note(kindOfMessage(m))
 	switch m := n.heed(from, m).(type) {
 	case nil:
 	case *wire.Hello:
@@ -278,6 +281,7 @@ func stewardOf(g *replica.Group) *steward.Steward {
 
 // Saved tells the node that more frames of a log are synced.
 func (n *Node) Saved(log disk.LogID, frames int) {
+	n.rest.note(kindOfSync(log))
 	n.trail.Saved(log, frames)
 	n.saves.saved(log, frames)
 	switch log.Kind {
@@ -302,6 +306,7 @@ func (n *Node) Saved(log disk.LogID, frames int) {
 
 // Loaded delivers a log that the node asked to read.
 func (n *Node) Loaded(log disk.LogID, c disk.Contents) {
+	n.Stir()
 	switch log.Kind {
 	case disk.Edge:
 		n.edge.Loaded(c)
@@ -314,43 +319,6 @@ func (n *Node) Loaded(log disk.LogID, c disk.Contents) {
 	default:
 		n.keeper.Loaded(n.clock.Mono(), log, c)
 	}
-}
-
-// Flush emits writes and messages, and returns when to wake the node if nothing happens.
-func (n *Node) Flush() unit.Mono {
-	n.pacer.Open(n.edge.AnswersWait())
-	n.followEdge()
-	n.edge.Secure()
-	wake := min(n.stop(), n.edge.Flush())
-	n.edge.Deliver()
-	n.bind()
-	if n.edge.Serves() { // A crash can now resume only this run, which has done without any lost plans.
-		n.trail.AcceptDamage(planlog.ID)
-	}
-	if !n.announced {
-		n.announce()
-	}
-	wake = min(wake, n.clock.Poll(n.ping), n.remind(), n.fetchPlan(), n.keepWarm(), n.showAlive(), n.weighNews(), n.watchReach(), n.keeper.Flush(n.clock.Mono()), n.shelf.Flush())
-	n.updateDuty()
-	n.budgetStewards()
-	raftWake := n.host.Flush()
-	leading := false
-	for _, g := range n.host.Groups() {
-		n.trail.Believe(replicaLog(g.ID()), n.host.Recovered(g.ID()))
-		s := stewardOf(g)
-		wake, leading = min(wake, s.Flush()), leading || s.Leading()
-		if order := s.Ordered(); order != nil {
-			n.savePlan(order)
-		}
-	}
-	if leading {
-		raftWake = n.host.Flush()
-	}
-	if n.pacer.Behind() {
-		n.host.NoteBacklog()
-	}
-	n.post.flush()
-	return min(wake, raftWake, n.fillOutline(), n.saves.watch(n.clock.Mono()), n.pacer.Close())
 }
 
 // StepCost is the work done since Advance, apart from deciding requests.

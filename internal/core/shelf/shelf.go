@@ -259,6 +259,9 @@ func (r *row) isSaving(v wire.Volume) bool {
 	return slices.ContainsFunc(r.saving, func(p place) bool { return beginningOf(p.Volume) == beginningOf(v) })
 }
 
+// Writing reports whether any volume waits for the disk.
+func (s *Shelf) Writing() bool { return len(s.unsaved) > 0 }
+
 // StuckSince is when the disk last finished a write of a volume, or last had none to do.
 func (s *Shelf) StuckSince() unit.Mono {
 	if len(s.unsaved) == 0 {

@@ -64,6 +64,7 @@ type Desk struct {
 	expected   expected
 	announcing announcement
 	census     census
+	lull       lull
 	replayedTo unit.Time // An earlier run may have freed whatever expired by then.
 	forfeiting work.Job  // It ends the reservations whose quota an operator has freed.
 	forfeitsBy unit.Mono // Expiries wait no longer for word of one. It is zero until they first do.
@@ -107,7 +108,7 @@ func Open(c Config, self unit.NodeID, p *plan.Plan, rec *store.Store, q *quota.A
 // Mode returns the edge's as it was when the present decision or Work began. Neither can change it.
 func (d *Desk) Mode() *Mode { return &d.mode }
 
-// Work does what is due beside requests, and returns when there is more.
+// Work does the chores that are due, and returns when there is more.
 func (d *Desk) Work(now unit.Mono) unit.Mono {
 	d.mode = d.Config.Mode()
 	bound := d.Router.Sweep()
@@ -122,7 +123,8 @@ func (d *Desk) Work(now unit.Mono) unit.Mono {
 	if len(d.waits.kept) > 0 {
 		wake = min(wake, d.waits.repeatKept(now))
 	}
-	return min(wake, d.Archive.Flush(now), d.readers.Flush(now))
+	d.noteLull()
+	return wake
 }
 
 // Backlogged reports whether work which can wait should, for the disk or for a compaction to make space on it.

@@ -238,3 +238,6 @@ func (rt *Router) Follow(p *plan.Plan) {
 
 // MoveSome does a slice of the mover's work, and returns when to call it again.
 func (rt *Router) MoveSome(now unit.Mono, bound bool) unit.Mono { return rt.mover.flush(now, bound) }
+
+// Moving reports whether some reservations have yet to follow their paths.
+func (rt *Router) Moving() bool { return len(rt.mover.moves) > 0 }

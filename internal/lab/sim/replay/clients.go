@@ -85,7 +85,7 @@ func (p *player) send(i uint32, op call.Op) {
 		p.abandon(i)
 		return
 	}
-	m.Do(func() { p.submit(m, i, op) })
+	m.Ask(func() { p.submit(m, i, op) })
 }
 
 // abandon gives up on an answer from a process that is gone.
@@ -194,7 +194,7 @@ func (p *player) sendBatches(op call.Op, most int) (left bool) {
 		}
 		p.batches[edge] = all[len(batch):]
 		left = left || len(all) > most
-		m.Do(func() {
+		m.Ask(func() {
 			for _, i := range batch {
 				if op == call.Reserve {
 					p.rec.Requests[i].Send(p.now())

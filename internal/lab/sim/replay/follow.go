@@ -27,7 +27,7 @@ func (p *player) follow(m *world.Machine) {
 	}
 	f := &p.followers[m.ID]
 	f.asking = true
-	m.Do(func() {
+	m.Ask(func() {
 		m.Process.Submit(ticket(uint32(m.ID), call.ListEvents), &call.Request{Op: call.ListEvents, After: f.after, Limit: call.MaxPageSize, Wait: followWait})
 	})
 }

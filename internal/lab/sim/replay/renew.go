@@ -20,7 +20,7 @@ func (p *player) renew(i uint32) {
 		p.renewed(i, record.Reply{})
 	default:
 		p.renewing[i] = true
-		m.Do(func() { p.submit(m, i, call.Extend) })
+		m.Ask(func() { p.submit(m, i, call.Extend) })
 	}
 }
 

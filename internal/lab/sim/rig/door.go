@@ -110,7 +110,7 @@ func (c *Cluster) answered(m *world.Machine, t call.Ticket, given *call.Answer) 
 
 // AskAtomically sends an atomic batch. The checker takes each part as a request by itself.
 func (c *Cluster) AskAtomically(m *world.Machine, parts []call.Request, wait time.Duration, then func(*call.Answer)) {
-	m.Do(func() {
+	m.Ask(func() {
 		batch, tickets := call.Request{Op: call.Atomic, Tenant: forNode(parts[0]).Tenant, Wait: wait}, []call.Ticket{}
 		for _, r := range parts {
 			r = dated(m, r)
@@ -138,7 +138,7 @@ func claimOf(a *call.Answer, parts []call.Request, i int) *call.Answer {
 // ReadAsTenant sends a List or a ListEvents twice in one step, as an operator and as one tenant, and has the checker compare the pages.
 func (c *Cluster) ReadAsTenant(m *world.Machine, tenant unit.Tenant, r call.Request) {
 	const twin call.Ticket = 1 << 62 // The checker's tickets never get so far.
-	m.Do(func() {
+	m.Ask(func() {
 		var whole *call.Answer
 		t := c.Check.Submitted(m, NodeOn(m), r)
 		held := *c.Check.View(m)

@@ -133,13 +133,13 @@ func (c *Cluster) Ask(id unit.NodeID, r call.Request, then func(*call.Answer)) {
 
 // AskOn is Ask for a client that talks to one machine, which may have been replaced.
 func (c *Cluster) AskOn(m *world.Machine, r call.Request, then func(*call.Answer)) {
-	m.Do(func() { c.submit(m, r, then) })
+	m.Ask(func() { c.submit(m, r, then) })
 }
 
 // AskTogether is Ask for requests that one step takes, as it does a batch. Their changes share a frame of the log.
 func (c *Cluster) AskTogether(id unit.NodeID, requests []call.Request, then func(call.Request, *call.Answer)) {
 	m := c.Machines[id]
-	m.Do(func() {
+	m.Ask(func() {
 		for _, r := range requests {
 			c.submit(m, r, func(a *call.Answer) { then(r, a) })
 		}

@@ -45,6 +45,9 @@ func (m *Machine) sprung() bool { return m.trap != nil && m.trap.sprung }
 type effects struct{ *Machine }
 
 func (e effects) Send(to unit.NodeID, m wire.Message) {
+	if e.forbidden {
+		breakRest(describe(m))
+	}
 	if e.trapped(m) {
 		e.held = append(e.held, func() { e.Send(to, m) })
 		return
@@ -69,6 +72,9 @@ func holdsStatement(m wire.Message) bool {
 }
 
 func (e effects) Write(log disk.LogID, f disk.Frame) {
+	if e.forbidden {
+		breakRest("a write to " + LogName(log))
+	}
 	if e.trapped(nil) {
 		e.held = append(e.held, func() { e.Write(log, f) })
 		return
@@ -82,6 +88,9 @@ func (e effects) Write(log disk.LogID, f disk.Frame) {
 }
 
 func (e effects) Remember(key disk.LogID, value []byte) {
+	if e.forbidden {
+		breakRest("a mark for " + LogName(key))
+	}
 	if e.sprung() {
 		value := slices.Clone(value)
 		e.held, e.trap.holdsMark = append(e.held, func() { e.Remember(key, value) }), true
@@ -91,6 +100,9 @@ func (e effects) Remember(key disk.LogID, value []byte) {
 }
 
 func (e effects) Bind() {
+	if e.forbidden {
+		breakRest("a binding")
+	}
 	if e.sprung() {
 		e.held = append(e.held, e.Bind)
 		return
@@ -102,6 +114,9 @@ func (e effects) Bind() {
 func (e effects) Read(log disk.LogID) { e.ReadWindow(log, disk.Everything) }
 
 func (e effects) ReadWindow(log disk.LogID, window disk.Window) {
+	if e.forbidden {
+		breakRest("a read of " + LogName(log))
+	}
 	if e.sprung() { // it must see the writes held before it
 		e.held = append(e.held, func() { e.ReadWindow(log, window) })
 		return
@@ -118,6 +133,9 @@ func (e effects) ReadWindow(log disk.LogID, window disk.Window) {
 // Answer is held by a trap only behind a change to the boot mark. Otherwise an answer that a
 // client may have had binds the node at least as much as one that it did not.
 func (e effects) Answer(t call.Ticket, a *call.Answer) {
+	if e.forbidden {
+		breakRest("an answer")
+	}
 	if e.sprung() && e.trap.holdsMark {
 		kept := *a
 		kept.Reservation.Links = slices.Clone(a.Reservation.Links)
@@ -132,6 +150,9 @@ func (e effects) Answer(t call.Ticket, a *call.Answer) {
 }
 
 func (e effects) Note(event string, args ...any) {
+	if e.forbidden {
+		breakRest(event)
+	}
 	w := e.world
 	w.Logf("%v notes %q %v", e.Machine, event, args)
 	if w.Noted != nil {

@@ -35,6 +35,7 @@ type Machine struct {
 	inbox       []input
 	spare       []input
 	stepping    bool
+	forbidden   bool          // the process must have no effect, see auditRest
 	wakeAt      time.Duration // when the process next wants a step
 	alarmAt     time.Duration // the earliest wake event in the queue
 	lastArrival []time.Duration
@@ -61,6 +62,7 @@ type input struct {
 	log     *log
 	count   int
 	do      func()
+	asks    bool // do only submits requests
 }
 
 const (
@@ -178,6 +180,7 @@ func (m *Machine) readBattery() {
 	if p, reads := m.Process.(interface {
 		ReadBattery(time.Duration, unit.Mono)
 	}); reads {
+		m.stir()
 		p.ReadBattery(m.Clock.battery(), m.Clock.Read().Mono.Add(-clock.BatteryPoll))
 	}
 }
@@ -190,6 +193,7 @@ func (m *Machine) step() {
 	m.inbox, m.stepping = m.spare, true
 
 	p.Advance(m.Clock.Read())
+	m.catchUp()
 	m.readBattery()
 	for i := range batch {
 		if i > 0 && w.MidStep != nil {
@@ -197,7 +201,11 @@ func (m *Machine) step() {
 		}
 		m.apply(&batch[i])
 	}
+	routine := m.auditsRest()
 	wake := p.Flush()
+	if routine {
+		m.auditRest(wake)
+	}
 
 	clear(batch)
 	m.spare, m.stepping, m.wakeAt = batch[:0], false, never
@@ -233,7 +241,10 @@ func (m *Machine) apply(in *input) {
 			w.Logf("%v saved %d of %s", m, in.count, LogName(in.log.id))
 		}
 		m.Process.Saved(in.log.id, in.count)
+	case in.asks:
+		in.do()
 	default:
+		m.stir()
 		in.do()
 	}
 }

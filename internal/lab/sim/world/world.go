@@ -78,6 +78,8 @@ type Config struct {
 	Gather     Span // how long inputs collect before a process wakes to them as one batch
 	// Forgetful disks keep no frames, which saves memory when nothing will restart.
 	Forgetful bool
+	// AuditRests checks that what a routine step passes over has nothing to do. That takes more steps, so the run is another.
+	AuditRests bool
 
 	Answered func(m *Machine, t call.Ticket, a *call.Answer)
 	Noted    func(m *Machine)
@@ -107,6 +109,8 @@ type World struct {
 	Net      Network
 	Machines []*Machine // by node; each is the machine that has the node's address
 	Steps    uint64
+
+	RestsAudited uint64
 
 	now         time.Duration
 	stopwatches unit.StopwatchID // So many have been started.
