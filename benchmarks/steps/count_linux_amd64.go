@@ -48,7 +48,7 @@ func countSteps(run func(meter)) (figures, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer os.Remove(kinds.Name())
+	defer func() { _ = os.Remove(kinds.Name()) }()
 	copied := exec.CommandContext(context.Background(), self, os.Args[1:]...) //nolint:gosec // It is this program.
 	copied.Env, copied.Stdout, copied.Stderr = append(os.Environ(), tracedVariable+"=1", "GODEBUG=asyncpreemptoff=1"), kinds, os.Stderr
 	copied.SysProcAttr = &syscall.SysProcAttr{Ptrace: true}
