@@ -107,6 +107,15 @@ func startFloor(ctx context.Context, o options, s *site) (_ contender, stop func
 	return contender{"floor", p.Process.Pid, scheme + address, s.caller}, stop, err
 }
 
+// cpuBetween returns at the later time, with what a process has used since the earlier.
+func cpuBetween(ctx context.Context, pid int, from, until time.Time) (time.Duration, error) {
+	sleepUntil(ctx, from)
+	before, err := cpuTime(pid)
+	sleepUntil(ctx, until)
+	after, afterErr := cpuTime(pid)
+	return after - before, errors.Join(err, afterErr)
+}
+
 // compare prints one row.
 func compare(ctx context.Context, contenders []contender, load churn, window time.Duration) error {
 	if _, known := renewalsIn[load.mix]; !known {
@@ -120,12 +129,9 @@ func compare(ctx context.Context, contenders []contender, load churn, window tim
 		runs[i] = &churning{churn: load, from: from, until: until}
 		group.Go(func() error { return runs[i].run(ctx, c) })
 		group.Go(func() error {
-			sleepUntil(ctx, from)
-			before, err := cpuTime(c.pid)
-			sleepUntil(ctx, until)
-			after, afterErr := cpuTime(c.pid)
-			costs[i] = 2 * float64((after - before).Microseconds()) / float64(runs[i].answers.Load())
-			return errors.Join(err, afterErr)
+			cpu, err := cpuBetween(ctx, c.pid, from, until)
+			costs[i] = 2 * float64(cpu.Microseconds()) / float64(runs[i].answers.Load())
+			return err
 		})
 	}
 	if err := group.Wait(); err != nil {

@@ -59,13 +59,14 @@ var experiments = map[string]func(context.Context, *rig) error{
 	"top": top, "calls": calls, "restart": restart, "overload": overload, "footprint": footprint, "features": features, "cost": cost,
 }
 
-var ownClusters = map[string]func(context.Context, options) error{"stalls": stalls, "tenants": tenants, "beside": beside}
+var ownClusters = map[string]func(context.Context, options) error{"stalls": stalls, "tenants": tenants, "beside": beside, "crowds": crowds}
 
 const usage = `Usage: edge -binary HEADROOM [flags] EXPERIMENT
 
   top        the highest rate of reserves, each later released, with p99 within 5 ms
   cost       the processor time of a plain reserve and its release, in batches
   beside     that time through each transport, saturated and at each rate, for several builds and the floor at once
+  crowds     a steady caller beside thousands that have a connection each, and beside storms of new ones, for several builds
   calls      Get, Extend, Modify, List, compaction and a mass expiry, and the admits beside them
   features   classes, groups, options, owners, wait and events, each through each transport
   restart    from kill -9 to the first admit, and the admits after it
@@ -81,7 +82,7 @@ func main() {
 	if binary := os.Getenv(binaryVariable); binary != "" {
 		log.Fatal(becomeEdge(binary))
 	}
-	for variable, become := range map[string]func(string) error{flooderVariable: becomeFlooder, tenantFlooderVariable: becomeTenantFlooder} {
+	for variable, become := range map[string]func(string) error{flooderVariable: becomeFlooder, tenantFlooderVariable: becomeTenantFlooder, crowdVariable: becomeCrowd} {
 		if orders := os.Getenv(variable); orders != "" {
 			if err := become(orders); err != nil {
 				log.Fatal(err)
@@ -91,7 +92,7 @@ func main() {
 	}
 	debug.SetGCPercent(400) // the generators' own pauses count as latency
 	var o options
-	flag.StringVar(&o.binary, "binary", "", "the headroom program; beside takes a list")
+	flag.StringVar(&o.binary, "binary", "", "the headroom program; beside and crowds take a list")
 	flag.StringVar(&o.floor, "floor", "", "beside: the program built from benchmarks/cpufloor")
 	flag.BoolVar(&o.plain, "plain", false, "beside: use neither TLS nor tokens")
 	flag.StringVar(&o.mixes, "mixes", string(pairs), "beside: a list of pairs, renewals (six between a reserve and its release) and hot (the same, on a few ids)")
@@ -104,7 +105,7 @@ func main() {
 	flag.IntVar(&o.live, "live", 15_000, "standing reservations")
 	rates := flag.String("rates", "250,6000", "top, features, stalls, beside: the rates of reserves a second")
 	flag.StringVar(&o.skip, "skip", "", "calls, features, stalls, beside: phases to leave out, such as List,compact or saturated")
-	flag.StringVar(&o.only, "only", "", "stalls, tenants: the events or floods to time, such as cut-4000,classes")
+	flag.StringVar(&o.only, "only", "", "stalls, tenants, crowds: the events or floods to time, such as cut-4000,classes")
 	flag.IntVar(&o.port, "port", 28700, "stalls, tenants, beside: the first of ten ports on loopback for each server")
 	flag.DurationVar(&o.window, "window", 3*time.Second, "the measured time of a phase")
 	flag.StringVar((*string)(&o.floods.transport), "flood", string(bench.Stream), "overload: the flood's transport")

@@ -56,12 +56,9 @@ func newSite(ctx context.Context, o options, network *topology.Topology) (_ *sit
 		return nil, err
 	}
 	if o.tls {
-		credential, err := pki.LoadCredential(filepath.Join(s.folder, "cluster", nodedir.ClientFile))
-		if err != nil {
+		if s.caller, err = secureCaller(filepath.Join(s.folder, "cluster")); err != nil {
 			return nil, err
 		}
-		s.caller = client.Options{TLS: credential.TLS(), Token: credential.Token}
-		s.caller.TLS.ServerName = secureHost
 	}
 	for n := range s.processes {
 		if err := s.start(n); err != nil {
@@ -75,6 +72,16 @@ func newSite(ctx context.Context, o options, network *topology.Topology) (_ *sit
 	}
 	s.client, err = client.New(s.address(0), s.caller)
 	return s, err
+}
+
+func secureCaller(cluster string) (client.Options, error) {
+	credential, err := pki.LoadCredential(filepath.Join(cluster, nodedir.ClientFile))
+	if err != nil {
+		return client.Options{}, err
+	}
+	o := client.Options{TLS: credential.TLS(), Token: credential.Token}
+	o.TLS.ServerName = secureHost
+	return o, nil
 }
 
 func (s *site) listens(n int) string { return fmt.Sprint("127.0.0.1:", s.port+2*n+1) }
