@@ -51,7 +51,8 @@ type Listener struct {
 	calls *socket.Slicer
 	// If new connections queued with the calls, each would wait for all of them once for every connection
 	// before it. That took seconds, just when clients open more because answers are late.
-	accepts *socket.Slicer
+	accepts     *socket.Slicer
+	acceptsLeft int // So many more may come before the next turn. Only Accept uses it.
 
 	mu      sync.Mutex
 	open    map[*Conn]*list.Element
@@ -76,14 +77,14 @@ func Listen(inner net.Listener, maxConnections int, strangers *Party, log *slog.
 		return err
 	})
 	var failed error
-	newTurns := func(each int) *socket.Slicer {
-		turns, err := socket.NewSlicer(each)
+	newTurns := func() *socket.Slicer {
+		turns, err := socket.NewSlicer(1)
 		if failed = errors.Join(failed, err); err == nil {
 			parts = append(parts, turns)
 		}
 		return turns
 	}
-	l.rounds.looks, l.turns, l.calls, l.accepts = newTurns(1), newTurns(1), newTurns(1), newTurns(acceptsInTurn)
+	l.rounds.looks, l.turns, l.calls, l.accepts = newTurns(), newTurns(), newTurns(), newTurns()
 	if failed != nil {
 		return nil, errors.Join(failed, l.Close())
 	}
@@ -95,7 +96,7 @@ func (l *Listener) Close() error { return l.close() }
 
 // Accept waits for a connection, and then for a place for it.
 func (l *Listener) Accept() (*Conn, error) {
-	l.accepts.Wait()
+	l.awaitAcceptsTurn()
 	inner, err := l.inner.Accept()
 	if err != nil {
 		return nil, err

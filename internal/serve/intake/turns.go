@@ -59,6 +59,20 @@ func (l *Listener) awaitCallsTurn(p *Party, evicted <-chan struct{}) {
 	}
 }
 
+// handshakeTime is more than a new connection takes of the core, with TLS.
+const handshakeTime = time.Millisecond
+
+// awaitAcceptsTurn lets one connection in after each look at the network, since an answer needs several looks, and each waits
+// for the handshakes before it. It lets in more if the others' work makes the looks rare. See journal/crowds-at-the-door.md.
+func (l *Listener) awaitAcceptsTurn() {
+	if l.acceptsLeft == 0 {
+		began := time.Now()
+		l.accepts.Wait()
+		l.acceptsLeft = min(max(1, int(time.Since(began)/handshakeTime)), acceptsInTurn)
+	}
+	l.acceptsLeft--
+}
+
 // stintTime is how long a party may begin new work before the others are heard.
 const stintTime = 200 * time.Microsecond
 

@@ -21,13 +21,18 @@ const (
 
 // These limits hold for an edge that has ample memory. With less, they fall in proportion.
 const (
-	maxConnections = 4096     // Each takes up to about 80 KiB.
-	maxStreams     = 256      // This counts BatchStream and WatchEvents together.
-	maxHeldBytes   = 32 << 20 // This bounds unfinished requests and unread responses.
-	maxRejections  = 32768    // So many are remembered, in about 400 bytes each.
+	maxStreams    = 256      // This counts BatchStream and WatchEvents together.
+	maxHeldBytes  = 32 << 20 // This bounds unfinished requests and unread responses.
+	maxRejections = 32768    // So many are remembered, in about 400 bytes each.
 
 	ampleMemory = 1536 << 20 // This is the runtime's memory limit in an edge that has 2 GiB.
 	leastMemory = ampleMemory / 16
+)
+
+// An edge with twice the ample memory has a place for each of its homes. A connection takes up to about 80 KiB.
+const (
+	maxConnections    = 8192
+	connectionsMemory = 2 * ampleMemory
 )
 
 // limits are those that depend on the machine.
@@ -38,9 +43,10 @@ type limits struct {
 }
 
 func limitsFor(memory int64, files uint64) limits {
-	memory = min(max(memory, leastMemory), ampleMemory)
+	memory = min(max(memory, leastMemory), connectionsMemory)
 	// Clients may have at most half of the descriptors, so that the log and the peers never go short.
-	connections := int(min(uint64(maxConnections*memory/ampleMemory), files/2))
+	connections := int(min(uint64(maxConnections*memory/connectionsMemory), files/2))
+	memory = min(memory, ampleMemory)
 	return limits{
 		connections: connections,
 		streams:     min(int(maxStreams*memory/ampleMemory), connections/2), // A stream's connection never makes way.

@@ -250,7 +250,8 @@ func TestLimitsFallWithTheMachine(t *testing.T) {
 		files  uint64
 		want   limits
 	}{
-		{math.MaxInt64, math.MaxUint64, limits{4096, 256, 32 * mebi, 32768}},
+		{math.MaxInt64, math.MaxUint64, limits{8192, 256, 32 * mebi, 32768}},
+		{1536 * mebi, mebi, limits{4096, 256, 32 * mebi, 32768}},
 		{math.MaxInt64, 1024, limits{512, 256, 32 * mebi, 32768}},
 		{math.MaxInt64, 256, limits{128, 64, 32 * mebi, 32768}},
 		{192 * mebi, mebi, limits{512, 32, 4 * mebi, 4096}},
