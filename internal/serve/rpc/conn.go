@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -42,13 +43,15 @@ type conn struct {
 	cancel context.CancelFunc
 
 	// Only the reader uses these.
-	in       *http2.Framer
-	fields   *hpack.Decoder
-	head     head                     // This is the one being read.
-	header   func(name string) string // This is head.header, bound once.
-	received int                      // bytes that the connection's window has not been given back
-	newestID uint32                   // of all that the client has begun
-	handlers chan struct{}            // a slot for each goroutine, which may outlive a cancelled call
+	ahead     *bufio.Reader
+	gathering Gathering
+	in        *http2.Framer
+	fields    *hpack.Decoder
+	head      head                     // This is the one being read.
+	header    func(name string) string // This is head.header, bound once.
+	received  int                      // bytes that the connection's window has not been given back
+	newestID  uint32                   // of all that the client has begun
+	handlers  chan struct{}            // a slot for each goroutine, which may outlive a cancelled call
 
 	heard atomic.Bool
 
@@ -62,7 +65,8 @@ type conn struct {
 func newConn(ctx context.Context, s *Server, socket net.Conn) *conn {
 	c := &conn{server: s, socket: socket, handlers: make(chan struct{}, s.config.MaxCalls), calls: map[uint32]*Call{}}
 	c.ctx, c.cancel = context.WithCancel(ctx)
-	c.in = http2.NewFramer(nil, socket)
+	c.ahead = bufio.NewReaderSize(socketReader{c}, readAhead)
+	c.in = http2.NewFramer(nil, c.ahead)
 	c.in.SetReuseFrames()
 	c.in.SetMaxReadFrameSize(frameBytes)
 	c.initHeads()
@@ -153,8 +157,9 @@ func (c *conn) watch() {
 
 // read returns an http2.ConnectionError if the client broke the protocol.
 func (c *conn) read() error {
+	defer c.finishGathering()
 	var preface [len(http2.ClientPreface)]byte
-	if _, err := io.ReadFull(c.socket, preface[:]); err != nil {
+	if _, err := io.ReadFull(c.ahead, preface[:]); err != nil {
 		return err
 	} else if string(preface[:]) != http2.ClientPreface {
 		return errProtocol

@@ -117,6 +117,7 @@ func (c *conn) awaitRoom() bool {
 	if !c.full.Load() {
 		return true
 	}
+	c.finishGathering()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for c.full.Load() && !c.closed {

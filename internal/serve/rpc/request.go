@@ -86,6 +86,7 @@ func (c *conn) open(h *head) error {
 
 // start gives a call its goroutine, and whatever has already come of its request.
 func (c *conn) start(call *Call, handler Handler, authorization string, unread []byte) error {
+	c.finishGathering()
 	select { // There was room for the call, so a full house means that a cancelled one is about to leave.
 	case c.handlers <- struct{}{}:
 	case <-c.ctx.Done():

@@ -44,6 +44,7 @@ func (c *caller) checkBatch(m *v1.BatchRequest) error {
 }
 
 func (a *admission) quickBatch(c *rpc.Call, request []byte) {
+	c.FinishGathering() // The calls before it must not wait for its turns and its rest.
 	m, err := decodeBatch(request)
 	if err = cmp.Or(err, callerOf(c.Context()).checkBatch(m)); err != nil {
 		c.Fail(err)

@@ -43,10 +43,14 @@ func (g *batchGroup) recycleRequests() {
 	for _, m := range g.owned {
 		m.ReturnToVTPool()
 	}
-	clear(*g.requests)
-	*g.requests = (*g.requests)[:0]
-	requestLists.Put(g.requests)
+	recycleList(g.requests)
 	g.requests, g.owned = nil, nil
+}
+
+func recycleList(requests *[]call.Request) {
+	clear(*requests)
+	*requests = (*requests)[:0]
+	requestLists.Put(requests)
 }
 
 // shownBlock saves most visits to the pool, and keeps a response together in memory.

@@ -102,12 +102,12 @@ func blockingShortcut[Q, A any](name string, method func(context.Context, *Q) (*
 // quickShortcut runs on the connection's own goroutine, and leaves the reply to whoever brings the answer.
 func quickShortcut[Q, A any](a *admission, convert converter[Q], respond func(*call.Answer) *A) rpc.Shortcut {
 	const usualBytes = 320 // An admit takes about this many.
+	method := newGatherer(a, convert)
 	return func(c *rpc.Call, body []byte) bool {
-		m := new(Q)
-		if a.guard.confirm(c.Context()) != nil || message.JSON("").Unmarshal(body, m) != nil {
+		if a.guard.confirm(c.Context()) != nil {
 			return false
 		}
-		a.submit(c.Context(), newSingle(convert, m), func(answer *call.Answer) {
+		err := method.serve(c, body, message.JSON("").Unmarshal, func(answer *call.Answer) {
 			var text []byte
 			err := answerError(answer)
 			if err == nil {
@@ -119,6 +119,6 @@ func quickShortcut[Q, A any](a *admission, convert converter[Q], respond func(*c
 				c.RespondOK(text)
 			}
 		})
-		return true
+		return err == nil
 	}
 }

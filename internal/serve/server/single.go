@@ -34,14 +34,21 @@ func singleOf(r *call.Request) *single {
 
 // submit completes a request, and calls done once with its answer, now or later. The rules of Answerer hold for done.
 func (a *admission) submit(ctx context.Context, s *single, done func(*call.Answer)) {
+	if a.accept(ctx, s, done) {
+		s.party.submit(a.backend, s.request[:], s)
+	}
+}
+
+// accept is the first half of submit. Unless it has refused the request, that must then go to the node.
+func (a *admission) accept(ctx context.Context, s *single, done func(*call.Answer)) bool {
 	who, r := callerOf(ctx), &s.request[0]
 	if refused := a.prepare(who, r, s.flaw, who.party.room()); refused != nil {
 		done(a.refuse(r, refused))
-		return
+		return false
 	}
 	s.service, s.party, s.conn, s.done = a, who.party, intake.FromContext(ctx), done
 	s.begin(s.request[:])
-	who.party.submit(a.backend, s.request[:], s)
+	return true
 }
 
 // Answer implements Answerer.
@@ -102,19 +109,18 @@ func decode(text []byte, m any) error {
 
 // quick serves a method over gRPC, and leaves the reply to whoever brings the answer.
 func quick[Q, A any](a *admission, convert converter[Q], respond func(*call.Answer) *A) rpc.Quick {
+	method := newGatherer(a, convert)
 	return func(c *rpc.Call, request []byte) {
-		m := new(Q)
-		if err := decode(request, m); err != nil {
-			c.Fail(err)
-			return
-		}
-		a.submit(c.Context(), newSingle(convert, m), func(answer *call.Answer) {
+		err := method.serve(c, request, decode, func(answer *call.Answer) {
 			if err := answerError(answer); err != nil {
 				c.Fail(err)
 			} else {
 				c.Reply(respond(answer))
 			}
 		})
+		if err != nil {
+			c.Fail(err)
+		}
 	}
 }
 
