@@ -59,6 +59,8 @@ type conn struct {
 	calls    map[uint32]*Call
 	lastID   uint32 // of the calls that were taken
 	draining bool
+	watch    *time.Timer // It runs look.
+	silence  time.Duration
 	output
 }
 
@@ -93,7 +95,7 @@ func (c *conn) serve() {
 	context.AfterFunc(c.ctx, c.close)
 	var writer sync.WaitGroup
 	writer.Go(c.write)
-	go c.watch()
+	c.locked(func() { c.watch = time.AfterFunc(config.Patience/stallLooks, c.look) })
 
 	if code, ok := errors.AsType[http2.ConnectionError](c.read()); ok {
 		c.locked(func() {
@@ -105,6 +107,7 @@ func (c *conn) serve() {
 	}
 	c.cancel()
 	c.close()
+	c.locked(func() { c.watch.Stop() })
 	writer.Wait()
 }
 
@@ -133,25 +136,23 @@ func (c *conn) goAway(code http2.ErrCode) {
 	_ = c.out.WriteGoAway(c.lastID, code, nil)
 }
 
-// watch ends the calls that have stalled, and the connection if its client has gone silent.
-func (c *conn) watch() {
+// look ends the calls that have stalled, and the connection if its client has gone silent.
+func (c *conn) look() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return
+	}
 	every := c.server.config.Patience / stallLooks
-	var silence time.Duration
-	for tick := time.Tick(every); ; {
-		select {
-		case <-tick:
-		case <-c.ctx.Done():
-			return
-		}
-		c.locked(c.endStalled)
-		switch silence += every; {
-		case c.heard.Swap(false):
-			silence = 0
-		case silence >= 2*quietTime:
-			c.cancel()
-		case silence >= quietTime && silence-every < quietTime:
-			c.locked(func() { _ = c.out.WritePing(false, [8]byte{}) })
-		}
+	c.watch.Reset(every)
+	c.endStalled()
+	switch c.silence += every; {
+	case c.heard.Swap(false):
+		c.silence = 0
+	case c.silence >= 2*quietTime:
+		c.cancel()
+	case c.silence >= quietTime && c.silence-every < quietTime:
+		_ = c.out.WritePing(false, [8]byte{})
 	}
 }
 
