@@ -22,7 +22,7 @@ func TestConnectionsThatWakeTogetherLetAnswersLeave(t *testing.T) {
 	}
 	inner, err := net.Listen("tcp", "127.0.0.1:0")
 	check(err)
-	l, err := Listen(inner, connections, partyAmong(0), slog.New(slog.DiscardHandler))
+	l, err := Listen(inner, connections, partyAmong(0), nil, slog.New(slog.DiscardHandler))
 	check(err)
 	defer l.Close()
 	synced, written, err := os.Pipe()

@@ -16,7 +16,7 @@ func TestNoAcceptHasToGrowTheTableOfDescriptors(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l, err := Listen(inner, connections, nil, slog.Default())
+	l, err := Listen(inner, connections, nil, nil, slog.Default())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -21,7 +21,7 @@ func TestDroppedAreTheOpenAndTheQueuedConnections(t *testing.T) {
 		t.Cleanup(func() { _ = conn.Close() })
 		return conn
 	}
-	l, err := Listen(inner, 8, partyAmong(0), slog.New(slog.DiscardHandler))
+	l, err := Listen(inner, 8, partyAmong(0), nil, slog.New(slog.DiscardHandler))
 	check(err)
 	defer l.Close()
 	dial()

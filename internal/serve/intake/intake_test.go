@@ -36,7 +36,7 @@ func listen(t *testing.T, limit int) (l *Listener, dial func() net.Conn) {
 
 func listenAmong(t *testing.T, limit, tenants int) (l *Listener, dial func() net.Conn) {
 	inner := must(net.Listen("tcp", "127.0.0.1:0"))
-	l = must(Listen(inner, limit, partyAmong(tenants), slog.New(slog.DiscardHandler)))
+	l = must(Listen(inner, limit, partyAmong(tenants), nil, slog.New(slog.DiscardHandler)))
 	t.Cleanup(func() { _ = l.Close() })
 	return l, func() net.Conn {
 		conn := must(net.Dial("tcp", inner.Addr().String()))

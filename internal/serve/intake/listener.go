@@ -60,8 +60,8 @@ type Listener struct {
 	closed  bool
 }
 
-// Listen takes over a TCP listener.
-func Listen(inner net.Listener, maxConnections int, strangers *Party, log *slog.Logger) (*Listener, error) {
+// Listen takes over a TCP listener. On one core, a burst of new connections makes way for the answers, which may be nil.
+func Listen(inner net.Listener, maxConnections int, strangers *Party, answers *socket.Foreground, log *slog.Logger) (*Listener, error) {
 	l := &Listener{inner: inner, limit: maxConnections, strangers: strangers, open: map[*Conn]*list.Element{}, parties: map[*Party]*list.List{}}
 	l.evictions.Log, l.waits.Log = log, log
 	// Half of the room is for files and peers. The first callers do not wait for it, and a failure costs only time.
@@ -77,14 +77,14 @@ func Listen(inner net.Listener, maxConnections int, strangers *Party, log *slog.
 		return err
 	})
 	var failed error
-	newTurns := func() *socket.Slicer {
-		turns, err := socket.NewSlicer(1)
+	newTurns := func(behind *socket.Foreground) *socket.Slicer {
+		turns, err := socket.NewSlicerBehind(behind, 1)
 		if failed = errors.Join(failed, err); err == nil {
 			parts = append(parts, turns)
 		}
 		return turns
 	}
-	l.rounds.looks, l.turns, l.calls, l.accepts = newTurns(), newTurns(), newTurns(), newTurns()
+	l.rounds.looks, l.turns, l.calls, l.accepts = newTurns(nil), newTurns(nil), newTurns(nil), newTurns(answers)
 	if failed != nil {
 		return nil, errors.Join(failed, l.Close())
 	}

@@ -18,7 +18,7 @@ func TestTheRestOfASliceWaitsForAnswersOnceTheEdgeIsBusy(t *testing.T) {
 	}
 	inner, err := net.Listen("tcp", "127.0.0.1:0")
 	check(err)
-	l, err := Listen(inner, 1, partyAmong(0), slog.New(slog.DiscardHandler))
+	l, err := Listen(inner, 1, partyAmong(0), nil, slog.New(slog.DiscardHandler))
 	check(err)
 	defer l.Close()
 	looks := 0

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"headroom/api"
+	"headroom/internal/host/socket"
 	"headroom/internal/serve/http1"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/rpc"
@@ -30,7 +31,8 @@ type Config struct {
 	TLS         *tls.Config // It may be nil only on loopback.
 	Connections int         // So many may be open.
 	Strangers   *intake.Party
-	HTTP1       *http1.Server // Its Connect must be this package's.
+	Answers     *socket.Foreground // If it is set, new connections make way for it.
+	HTTP1       *http1.Server      // Its Connect must be this package's.
 	HTTP2       *rpc.Server
 	Log         *slog.Logger
 	Listening   func(*intake.Listener) // If it is set, it is called before the first connection is accepted.
@@ -55,7 +57,7 @@ func Serve(ctx context.Context, l net.Listener, c Config) (err error) {
 		p.tls = c.TLS.Clone()
 		p.tls.NextProtos = []string{http2.NextProtoTLS, "http/1.1"} // The server's order decides.
 	}
-	if p.listener, err = intake.Listen(l, c.Connections, c.Strangers, c.Log); err != nil {
+	if p.listener, err = intake.Listen(l, c.Connections, c.Strangers, c.Answers, c.Log); err != nil {
 		return err
 	}
 	if c.Listening != nil {

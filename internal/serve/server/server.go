@@ -140,7 +140,8 @@ func (s *Server) Serve(l net.Listener) error {
 	watching.Go(func() { s.operator.WatchDeclarations(serving) })
 	go s.operator.ShareExports(serving) // A stop does not wait for it, since its disk may hang.
 	return port.Serve(serving, l, port.Config{
-		TLS: s.config.TLS, Connections: s.limits.connections, Strangers: s.parties.strangers.Party, HTTP1: s.http1, HTTP2: s.http2, Log: s.config.Log,
+		TLS: s.config.TLS, Connections: s.limits.connections, Strangers: s.parties.strangers.Party, Answers: &s.background.admits,
+		HTTP1: s.http1, HTTP2: s.http2, Log: s.config.Log,
 	})
 }
 
