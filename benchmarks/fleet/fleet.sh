@@ -13,7 +13,8 @@
 #
 # pack reads HEADROOM (the program; default headroom), EDGE (another one for the edges, such as an earlier
 # version), BARE (benchmarks/bare, to stand in for the edges and give the floor) and PORT (default 7000; each run
-# takes the next 100 ports). judge and part add the options in JUDGE and BENCH, and end a run that takes over
+# takes the next 100 ports). With WATCH (benchmarks/fleet/spent) each part also notes where its machine's time went,
+# in WORK/RUN/spent.json. judge and part add the options in JUDGE and BENCH, and end a run that takes over
 # LIMIT seconds (default 600). benchmarks/fleet/targets sets the results beside their targets.
 set -euo pipefail
 
@@ -45,6 +46,7 @@ pack() {
   bench=$(keep "$folder" "${HEADROOM:-headroom}")
   founder=$(keep "$folder" "${EDGE:-${HEADROOM:-headroom}}")
   edge=$(keep "$folder" "${BARE:-$folder/$founder}")
+  [[ -z ${WATCH:-} ]] || cp "$(command -v "$WATCH")" "$folder/spent"
   [[ $0 -ef $folder/fleet.sh ]] || cp "$0" "$folder/fleet.sh"
   grep -qsxF "$run" "$folder/runs" || echo "$run" >>"$folder/runs"
   port=$((${PORT:-7000} + 100 * ($(grep -nxF "$run" "$folder/runs" | cut -d: -f1) - 1)))
@@ -136,7 +138,7 @@ judge() {
 
 part() {
   (($# >= 3)) || usage
-  local name=$1 work=$2 run dir nodes node options programs status=0 wait=90s
+  local name=$1 work=$2 run dir nodes node options programs watch status=0 wait=90s
   shift 2
   for run; do
     dir=$work/$run
@@ -148,8 +150,10 @@ part() {
     for node in "${nodes[@]}"; do cp "$dir/cluster/plan.pb" "$dir/$node"; done
     mapfile -t options <"$dir/options"
     mapfile -t programs <"$dir/programs"
+    watch=()
+    [[ ! -e $here/spent ]] || watch=("$here/spent" watch "$dir/spent.json")
     # shellcheck disable=SC2086 # BENCH holds several options
-    if ! timeout "$limit" "$here/${programs[0]}" bench "${options[@]}" --nodes "$dir/cluster" --edge-binary "$here/${programs[1]}" \
+    if ! timeout "$limit" "${watch[@]}" "$here/${programs[0]}" bench "${options[@]}" --nodes "$dir/cluster" --edge-binary "$here/${programs[1]}" \
       --upload "$(<"$dir/judge")" --judge-wait "$wait" --ready-wait 45s ${BENCH:-} >"$dir/bench.log" 2>&1; then
       status=1
       echo "$run: $(tail -1 "$dir/bench.log")" >&2

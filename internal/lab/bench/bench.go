@@ -202,7 +202,9 @@ func (b *Bench) Replay(ctx context.Context, start time.Time, calendar unit.Time)
 	}
 	b.say("Reading back %s ids", report.Count(len(b.rec.Requests)))
 	b.rec.Reads = slices.Grow(b.rec.Reads, len(b.rec.Requests))
+	began := time.Now()
 	b.eachEdge(func(e *edge) { b.readBack(ctx, e, atOnce) })
+	b.say("Read back in %.1f s", time.Since(began).Seconds())
 	return &b.rec, ctx.Err()
 }
 
