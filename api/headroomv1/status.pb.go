@@ -1088,7 +1088,9 @@ type EdgeSummary struct {
 	Stranded     uint32  `protobuf:"varint,40,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	StrandedKbps float64 `protobuf:"fixed64,41,opt,name=stranded_kbps,json=strandedKbps,proto3" json:"stranded_kbps,omitempty"`
 	// Unset if it has none, or that is not known.
-	Overdue       *Overdue `protobuf:"bytes,50,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	Overdue *Overdue `protobuf:"bytes,50,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// It answers although its home steward has not checked it in, and admits until this time.
+	AloneUntil    *timestamppb.Timestamp `protobuf:"bytes,190,opt,name=alone_until,json=aloneUntil,proto3" json:"alone_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1280,6 +1282,13 @@ func (x *EdgeSummary) GetStrandedKbps() float64 {
 func (x *EdgeSummary) GetOverdue() *Overdue {
 	if x != nil {
 		return x.Overdue
+	}
+	return nil
+}
+
+func (x *EdgeSummary) GetAloneUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.AloneUntil
 	}
 	return nil
 }
@@ -1939,7 +1948,11 @@ type GetEdgeResponse struct {
 	// Its peers dispute its clock, or that has jumped. A node that has only not heard the time has neither this nor clock_trusted.
 	ClockSuspect bool `protobuf:"varint,150,opt,name=clock_suspect,json=clockSuspect,proto3" json:"clock_suspect,omitempty"`
 	// Unset if it has none.
-	Overdue       *Overdue `protobuf:"bytes,151,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	Overdue *Overdue `protobuf:"bytes,151,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// It has started from a trusted disk, and answers although its home steward has not checked it in.
+	Alone bool `protobuf:"varint,190,opt,name=alone,proto3" json:"alone,omitempty"`
+	// It spends quota from before its start on the links of some steward that has not checked it in, until this time.
+	SpendsUntil   *timestamppb.Timestamp `protobuf:"bytes,191,opt,name=spends_until,json=spendsUntil,proto3" json:"spends_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2269,6 +2282,20 @@ func (x *GetEdgeResponse) GetOverdue() *Overdue {
 	return nil
 }
 
+func (x *GetEdgeResponse) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
+}
+
+func (x *GetEdgeResponse) GetSpendsUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.SpendsUntil
+	}
+	return nil
+}
+
 // Overdue is the reservations that keep their room past their expiries, because no stopwatch measured a downtime of their edge.
 // It is counted every second, and every 20 s for a million reservations.
 type Overdue struct {
@@ -2345,7 +2372,9 @@ type Fence struct {
 	// It may hold admits that an earlier such start lost, so it is ended only by name.
 	Earlier bool `protobuf:"varint,4,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	// The time of the last record that the edge has of that start, or of one before it.
-	RestoredTo    *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=restored_to,json=restoredTo,proto3" json:"restored_to,omitempty"`
+	RestoredTo *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=restored_to,json=restoredTo,proto3" json:"restored_to,omitempty"`
+	// Until this time, the disk that held the quota may spend it after a reboot. Only never_again ends the fence sooner.
+	LeasedUntil   *timestamppb.Timestamp `protobuf:"bytes,190,opt,name=leased_until,json=leasedUntil,proto3" json:"leased_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2411,6 +2440,13 @@ func (x *Fence) GetEarlier() bool {
 func (x *Fence) GetRestoredTo() *timestamppb.Timestamp {
 	if x != nil {
 		return x.RestoredTo
+	}
+	return nil
+}
+
+func (x *Fence) GetLeasedUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LeasedUntil
 	}
 	return nil
 }
@@ -2760,7 +2796,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\awaiting\x18\a \x03(\tR\awaiting\x12\x12\n" +
 	"\x04lost\x18\b \x03(\tR\x04lost\x12\x1c\n" +
 	"\tforgetful\x18\f \x01(\bR\tforgetful\x12\x18\n" +
-	"\aunasked\x18\r \x01(\rR\aunasked\"\x97\a\n" +
+	"\aunasked\x18\r \x01(\rR\aunasked\"\xd5\a\n" +
 	"\vEdgeSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12+\n" +
@@ -2788,7 +2824,9 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\tforfeited\x18\x14 \x01(\bR\tforfeited\x12\x1a\n" +
 	"\bstranded\x18( \x01(\rR\bstranded\x12#\n" +
 	"\rstranded_kbps\x18) \x01(\x01R\fstrandedKbps\x12.\n" +
-	"\aoverdue\x182 \x01(\v2\x14.headroom.v1.OverdueR\aoverdue\x1a9\n" +
+	"\aoverdue\x182 \x01(\v2\x14.headroom.v1.OverdueR\aoverdue\x12<\n" +
+	"\valone_until\x18\xbe\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"aloneUntil\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfe\x01\n" +
@@ -2849,7 +2887,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"returns_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\treturnsAt\x12\x18\n" +
 	"\aunknown\x18\x06 \x01(\bR\aunknown\" \n" +
 	"\x0eGetEdgeRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x9c\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xf3\x0e\n" +
 	"\x0fGetEdgeResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fplan_version\x18\x02 \x01(\rR\vplanVersion\x12\x14\n" +
@@ -2898,7 +2936,9 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\ffenced_paths\x18U \x01(\rR\vfencedPaths\x12H\n" +
 	"\x12dates_wanted_until\x18Z \x01(\v2\x1a.google.protobuf.TimestampR\x10datesWantedUntil\x12$\n" +
 	"\rclock_suspect\x18\x96\x01 \x01(\bR\fclockSuspect\x12/\n" +
-	"\aoverdue\x18\x97\x01 \x01(\v2\x14.headroom.v1.OverdueR\aoverdue\x1a9\n" +
+	"\aoverdue\x18\x97\x01 \x01(\v2\x14.headroom.v1.OverdueR\aoverdue\x12\x15\n" +
+	"\x05alone\x18\xbe\x01 \x01(\bR\x05alone\x12>\n" +
+	"\fspends_until\x18\xbf\x01 \x01(\v2\x1a.google.protobuf.TimestampR\vspendsUntil\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x12\n" +
@@ -2906,7 +2946,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\aOverdue\x12\"\n" +
 	"\freservations\x18\x01 \x01(\rR\freservations\x12\x12\n" +
 	"\x04kbps\x18\x02 \x01(\x01R\x04kbps\x120\n" +
-	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\xdf\x01\n" +
+	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\x9f\x02\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x129\n" +
 	"\n" +
@@ -2914,7 +2954,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x18\n" +
 	"\aearlier\x18\x04 \x01(\bR\aearlier\x12;\n" +
 	"\vrestored_to\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"restoredTo\"\xf9\x02\n" +
+	"restoredTo\x12>\n" +
+	"\fleased_until\x18\xbe\x01 \x01(\v2\x1a.google.protobuf.TimestampR\vleasedUntil\"\xf9\x02\n" +
 	"\x05Share\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x18\n" +
 	"\asteward\x18\x02 \x01(\tR\asteward\x12\x1d\n" +
@@ -3036,45 +3077,48 @@ var file_headroom_v1_status_proto_depIdxs = []int32{
 	25, // 18: headroom.v1.EdgeSummary.labels:type_name -> headroom.v1.EdgeSummary.LabelsEntry
 	28, // 19: headroom.v1.EdgeSummary.last_heard:type_name -> google.protobuf.Timestamp
 	20, // 20: headroom.v1.EdgeSummary.overdue:type_name -> headroom.v1.Overdue
-	26, // 21: headroom.v1.Link.labels:type_name -> headroom.v1.Link.LabelsEntry
-	13, // 22: headroom.v1.GetLinkResponse.link:type_name -> headroom.v1.Link
-	17, // 23: headroom.v1.GetLinkResponse.holders:type_name -> headroom.v1.Holder
-	16, // 24: headroom.v1.GetLinkResponse.limits:type_name -> headroom.v1.ClassLimit
-	0,  // 25: headroom.v1.Holder.health:type_name -> headroom.v1.Health
-	28, // 26: headroom.v1.Holder.returns_at:type_name -> google.protobuf.Timestamp
-	29, // 27: headroom.v1.GetEdgeResponse.clock_offset:type_name -> google.protobuf.Duration
-	28, // 28: headroom.v1.GetEdgeResponse.doubt_until:type_name -> google.protobuf.Timestamp
-	12, // 29: headroom.v1.GetEdgeResponse.rejects:type_name -> headroom.v1.Rejects
-	22, // 30: headroom.v1.GetEdgeResponse.shares:type_name -> headroom.v1.Share
-	24, // 31: headroom.v1.GetEdgeResponse.backups:type_name -> headroom.v1.Backup
-	27, // 32: headroom.v1.GetEdgeResponse.labels:type_name -> headroom.v1.GetEdgeResponse.LabelsEntry
-	1,  // 33: headroom.v1.GetEdgeResponse.power_loss:type_name -> headroom.v1.PowerLoss
-	28, // 34: headroom.v1.GetEdgeResponse.restored_to:type_name -> google.protobuf.Timestamp
-	28, // 35: headroom.v1.GetEdgeResponse.last_heard:type_name -> google.protobuf.Timestamp
-	28, // 36: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
-	21, // 37: headroom.v1.GetEdgeResponse.fences:type_name -> headroom.v1.Fence
-	28, // 38: headroom.v1.GetEdgeResponse.no_new_ids_until:type_name -> google.protobuf.Timestamp
-	28, // 39: headroom.v1.GetEdgeResponse.dates_wanted_until:type_name -> google.protobuf.Timestamp
-	20, // 40: headroom.v1.GetEdgeResponse.overdue:type_name -> headroom.v1.Overdue
-	28, // 41: headroom.v1.Overdue.until:type_name -> google.protobuf.Timestamp
-	28, // 42: headroom.v1.Fence.last_heard:type_name -> google.protobuf.Timestamp
-	28, // 43: headroom.v1.Fence.until:type_name -> google.protobuf.Timestamp
-	28, // 44: headroom.v1.Fence.restored_to:type_name -> google.protobuf.Timestamp
-	28, // 45: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
-	23, // 46: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
-	4,  // 47: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
-	14, // 48: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
-	18, // 49: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
-	2,  // 50: headroom.v1.StatusService.ReportExport:input_type -> headroom.v1.ReportExportRequest
-	5,  // 51: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
-	15, // 52: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
-	19, // 53: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
-	3,  // 54: headroom.v1.StatusService.ReportExport:output_type -> headroom.v1.ReportExportResponse
-	51, // [51:55] is the sub-list for method output_type
-	47, // [47:51] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	28, // 21: headroom.v1.EdgeSummary.alone_until:type_name -> google.protobuf.Timestamp
+	26, // 22: headroom.v1.Link.labels:type_name -> headroom.v1.Link.LabelsEntry
+	13, // 23: headroom.v1.GetLinkResponse.link:type_name -> headroom.v1.Link
+	17, // 24: headroom.v1.GetLinkResponse.holders:type_name -> headroom.v1.Holder
+	16, // 25: headroom.v1.GetLinkResponse.limits:type_name -> headroom.v1.ClassLimit
+	0,  // 26: headroom.v1.Holder.health:type_name -> headroom.v1.Health
+	28, // 27: headroom.v1.Holder.returns_at:type_name -> google.protobuf.Timestamp
+	29, // 28: headroom.v1.GetEdgeResponse.clock_offset:type_name -> google.protobuf.Duration
+	28, // 29: headroom.v1.GetEdgeResponse.doubt_until:type_name -> google.protobuf.Timestamp
+	12, // 30: headroom.v1.GetEdgeResponse.rejects:type_name -> headroom.v1.Rejects
+	22, // 31: headroom.v1.GetEdgeResponse.shares:type_name -> headroom.v1.Share
+	24, // 32: headroom.v1.GetEdgeResponse.backups:type_name -> headroom.v1.Backup
+	27, // 33: headroom.v1.GetEdgeResponse.labels:type_name -> headroom.v1.GetEdgeResponse.LabelsEntry
+	1,  // 34: headroom.v1.GetEdgeResponse.power_loss:type_name -> headroom.v1.PowerLoss
+	28, // 35: headroom.v1.GetEdgeResponse.restored_to:type_name -> google.protobuf.Timestamp
+	28, // 36: headroom.v1.GetEdgeResponse.last_heard:type_name -> google.protobuf.Timestamp
+	28, // 37: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
+	21, // 38: headroom.v1.GetEdgeResponse.fences:type_name -> headroom.v1.Fence
+	28, // 39: headroom.v1.GetEdgeResponse.no_new_ids_until:type_name -> google.protobuf.Timestamp
+	28, // 40: headroom.v1.GetEdgeResponse.dates_wanted_until:type_name -> google.protobuf.Timestamp
+	20, // 41: headroom.v1.GetEdgeResponse.overdue:type_name -> headroom.v1.Overdue
+	28, // 42: headroom.v1.GetEdgeResponse.spends_until:type_name -> google.protobuf.Timestamp
+	28, // 43: headroom.v1.Overdue.until:type_name -> google.protobuf.Timestamp
+	28, // 44: headroom.v1.Fence.last_heard:type_name -> google.protobuf.Timestamp
+	28, // 45: headroom.v1.Fence.until:type_name -> google.protobuf.Timestamp
+	28, // 46: headroom.v1.Fence.restored_to:type_name -> google.protobuf.Timestamp
+	28, // 47: headroom.v1.Fence.leased_until:type_name -> google.protobuf.Timestamp
+	28, // 48: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
+	23, // 49: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
+	4,  // 50: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
+	14, // 51: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
+	18, // 52: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
+	2,  // 53: headroom.v1.StatusService.ReportExport:input_type -> headroom.v1.ReportExportRequest
+	5,  // 54: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
+	15, // 55: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
+	19, // 56: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
+	3,  // 57: headroom.v1.StatusService.ReportExport:output_type -> headroom.v1.ReportExportResponse
+	54, // [54:58] is the sub-list for method output_type
+	50, // [50:54] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_status_proto_init() }
