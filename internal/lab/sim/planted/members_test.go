@@ -4,6 +4,8 @@ import "headroom/internal/lab/sim/check"
 
 // These break the rules that let a small steward survive one member being cloned or put back.
 var memberBugs = []bug{
+	{"an edge joins under an old plan", check.Stuck, "TestAnEdgeJoinsNoStewardBeforeItHasThePlanThatLetsIt",
+		"replica/slot.go", "|| h.mayHaveToDrop(m.Plan)", "|| !BUG && h.mayHaveToDrop(m.Plan)"},
 	{"a pair shrinks to one voter", check.Outlasts, "TestAPairDoesNotShrinkToAMemberThatCanBeCloned",
 		"replica/repair.go", "case f.gone && (learner ||", "case f.gone && (BUG || learner ||"},
 	{"a pair shrinks to one voter", "", "",

@@ -76,6 +76,8 @@ var refoundingBugs = []bug{
 
 // These break the rules by which a node keeps its time, and notices that it has been frozen.
 var clockBugs = []bug{
+	{"clocks that have leapt bound the lead", check.UnbackedQuota, "TestClocksThatLeapTogetherEndNothingThatAFastEdgeHasStated",
+		"edge/store/due.go", "lead = max(lead, clock.MaxLead)", "if !BUG { lead = max(lead, clock.MaxLead) }"},
 	{"an untrusted process leaves the last memo", check.Shortened, "TestAFreezeThatOneProcessSawBindsTheNext",
 		"edge/runner.go", "r.clock = clock.Resume(now, own.Watermark, r.memo, c.Rand)", "if r.clock = clock.Resume(now, own.Watermark, r.memo, c.Rand); BUG { r.memo = clock.Memo{} }"},
 	{"the memo lags a wall clock that was set back", check.Shortened, "TestAWallClockThatWasSetBackHidesNoFreezeFromTheNextProcess",
