@@ -61,16 +61,23 @@ For some seconds after an edge died, `status` showed frozen room and three sound
 
 On real processes, the room stayed frozen through a refounding of both stewards and a second reroute, and `fence end` freed it.
 
-## What it does not cover
+## An apply
 
-Paths that change by `apply` or by a `protect` list get no copy, so `link-down` in a cluster without an inventory is as before. We weighed these ways to extend it, and built none.
+At first only outages made copies. An `apply` that gave a circuit a higher metric sent a dead edge's film of 600 Mbps onto a link of 1 Gbps, and another edge then booked 500 Mbps there, on real processes.
 
-| Way | Why not |
+| Way | Result |
 | --- | --- |
 | The node that commits an `apply` adds the copies. | They would have to be left out of what the admin signs. Any node that passes the change on could then freeze links with copies of its own. |
+| It adds them in a second commit. | A crash between the two would lose the old paths. |
 | The command signs a copy of the narrowest link's capacity for each edge that is rerouted. | Beside one dead edge that would freeze the new links whole for up to 5 s, and Rx ends the calls that are stranded meanwhile. |
-| The command reads the holders, and signs true copies. | This is the right way for a cluster with an inventory. It needs a new call, and has not been tried. |
-| A `protect` list gets a copy too. | Edges follow such a list without the Arbiter, and a cluster without an inventory may make no plan by itself. That takes a second mechanism. |
+| The command reads the holders, and signs true copies (chosen). | The second edge is refused. It costs one more call, of up to a second if a steward has no leader, and only when paths change. |
+
+The command reads them at each attempt to commit, and so after any question to the operator. It uses the same code as a reroute, and the cluster settles the copies in the same way. Chaos now applies a new metric among its outages.
+
+## What it does not cover
+
+A cluster without an inventory gets no copies, for `apply` or for a `protect` list. It may make no plan by itself, so nothing could drop a copy once it is over, and each new leader would withhold room for edges that had long followed.
+Edges also follow a `protect` list without the Arbiter, so that takes a second mechanism.
 
 The room is given up once the edge has heard, even if it then strands the reservations. Keeping it would stop those very reservations from moving. An edge that is being retired has no paths, and so no copy.
 Chaos runs the copies among every other fault, but its checker judges only the books, and not the traffic on the new links. Only the stories and one test on real processes judge that.

@@ -137,4 +137,14 @@ With one edge, 2.12.4 reordered a flight at 7 of 10 changes, with no prod sent. 
 To make a stream slow and not deaf, both followers were paused for 3 s, ten times. 2.9.10, 2.10.29 and 2.12.4 got 1,206, 1,270 and 30 prods. No delivery failed, and each stream had every event once and in order.
 Eight edges on a link of 250 kbit/s sent no prod, and stored 1,964 events in 45 s, against 1,965 before.
 
+A second model tester drove the target for 20 edges, through a fourth server, at a stream on 2.9.10. Afterwards each replica was made the leader in turn, and read whole. These are single runs of 70 s, on a busy machine.
+
+| Faults | Events | Prods | Longest stall |
+| --- | --- | --- | --- |
+| Both followers are paused for 3 s, and then any server is killed, with prods in its log | 19,253 | 1,917 | 21 s |
+| Every event is sent three times, and the leader steps down every 2 s | 15,148 | 15,923 | 41 s |
+| A stream with one replica is paused for 4 s, again and again | 23,271 | 0 | 10 s |
+
+Every replica had each event once and in order, and no prod. So the prods did no harm there, but a stall can take several attempts while leaders keep changing.
+
 A plain subscriber to the subject sees prods as repeats of an event. One case is left: a second stream of the same name refuses the first prod, and a refusal names no domain, so that ends the prods too.

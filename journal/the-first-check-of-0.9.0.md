@@ -39,6 +39,7 @@ The first whole run was of e8f21561, on a disk and beside other work. The disk's
 **`night` reported hundreds of wrong moves and events, and the script was at fault.** It planned an outage of 18 s, played some alarms, and only then added a second outage that was to outlast the first.
 On that disk the alarms took longer than 18 s. The cluster rightly took the circuit back at 33.0 s, while the script still expected the detour.
 The first correction added the second outage before the alarms. A second reader found that less strict, since an alarm or an `apply` that dropped the planned outage would then go unseen. So the order is as it was, and the planned outage lasts 30 s.
+A third reader found that as strict as before, but nothing checked that 30 s had been enough. The script now fails by name if it falls behind.
 
 **`comebacks` lacks the evidence that it exists for, and the product is at fault.** It wants to see a neighbour fill a link beside restored reservations that nobody renews.
 But the audit's load also lists every edge, and [a listing that confirms a reservation takes its room](room-after-a-break.md#reads). All 45 were confirmed, and the neighbour's first request got `LINK_FULL`.
@@ -54,6 +55,7 @@ Run by itself on the same build, `night` had only right answers, and a p99 of 5.
 
 The planted bug "use is declared to a refounded steward" used to be caught as `overbooked`. It is now caught as `over-granted`, at the refounding itself: the edges hold 12.1 Gbps of a link of 10 before any caller has used it.
 The script passes without the planted bug, and neither it nor the checker has changed, so only the expected name did.
+A second reader agrees that it is as strict: the test still wants one exact name, and the checker stops at the first violation, which is now the earlier one.
 
 ## Chaos
 

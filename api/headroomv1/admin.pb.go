@@ -84,7 +84,9 @@ type GetPlanRequest struct {
 	// Ask every node and return the newest plan, rather than ask the leader that orders plans.
 	Survey bool `protobuf:"varint,1,opt,name=survey,proto3" json:"survey,omitempty"`
 	// Also ask the stewards which removed links have drained.
-	Drained       bool `protobuf:"varint,2,opt,name=drained,proto3" json:"drained,omitempty"`
+	Drained bool `protobuf:"varint,2,opt,name=drained,proto3" json:"drained,omitempty"`
+	// Also ask the stewards with these numbers what each edge holds.
+	HoldersOf     []uint32 `protobuf:"varint,3,rep,packed,name=holders_of,json=holdersOf,proto3" json:"holders_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +135,13 @@ func (x *GetPlanRequest) GetDrained() bool {
 	return false
 }
 
+func (x *GetPlanRequest) GetHoldersOf() []uint32 {
+	if x != nil {
+		return x.HoldersOf
+	}
+	return nil
+}
+
 type GetPlanResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Plan  []byte                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
@@ -151,8 +160,10 @@ type GetPlanResponse struct {
 	// With drained: the numbers of the stewards that have no leader in reach, so that their links may be down too.
 	UnheardStewards []uint32 `protobuf:"varint,8,rep,packed,name=unheard_stewards,json=unheardStewards,proto3" json:"unheard_stewards,omitempty"`
 	// With survey: the edges that claim a newer plan than any steward machine has, and the highest version among those.
-	Ahead         []string `protobuf:"bytes,9,rep,name=ahead,proto3" json:"ahead,omitempty"`
-	AheadVersion  uint32   `protobuf:"varint,10,opt,name=ahead_version,json=aheadVersion,proto3" json:"ahead_version,omitempty"`
+	Ahead        []string `protobuf:"bytes,9,rep,name=ahead,proto3" json:"ahead,omitempty"`
+	AheadVersion uint32   `protobuf:"varint,10,opt,name=ahead_version,json=aheadVersion,proto3" json:"ahead_version,omitempty"`
+	// With holders_of: by its number, the books of each steward that has answered in time. They are opaque, like a plan.
+	Holders       map[uint32][]byte `protobuf:"bytes,11,rep,name=holders,proto3" json:"holders,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +266,13 @@ func (x *GetPlanResponse) GetAheadVersion() uint32 {
 		return x.AheadVersion
 	}
 	return 0
+}
+
+func (x *GetPlanResponse) GetHolders() map[uint32][]byte {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
 }
 
 // GetBasisRequest has one of its fields set.
@@ -1515,10 +1533,12 @@ var File_headroom_v1_admin_proto protoreflect.FileDescriptor
 
 const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17headroom/v1/admin.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18headroom/v1/status.proto\"B\n" +
+	"\x17headroom/v1/admin.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18headroom/v1/status.proto\"a\n" +
 	"\x0eGetPlanRequest\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\bR\x06survey\x12\x18\n" +
-	"\adrained\x18\x02 \x01(\bR\adrained\"\xce\x02\n" +
+	"\adrained\x18\x02 \x01(\bR\adrained\x12\x1d\n" +
+	"\n" +
+	"holders_of\x18\x03 \x03(\rR\tholdersOf\"\xcf\x03\n" +
 	"\x0fGetPlanResponse\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\x12 \n" +
 	"\vunreachable\x18\x02 \x03(\tR\vunreachable\x12\x16\n" +
@@ -1531,7 +1551,11 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\x10unheard_stewards\x18\b \x03(\rR\x0funheardStewards\x12\x14\n" +
 	"\x05ahead\x18\t \x03(\tR\x05ahead\x12#\n" +
 	"\rahead_version\x18\n" +
-	" \x01(\rR\faheadVersion\"Y\n" +
+	" \x01(\rR\faheadVersion\x12C\n" +
+	"\aholders\x18\v \x03(\v2).headroom.v1.GetPlanResponse.HoldersEntryR\aholders\x1a:\n" +
+	"\fHoldersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"Y\n" +
 	"\x0fGetBasisRequest\x12\x14\n" +
 	"\x05links\x18\x01 \x03(\tR\x05links\x12\x18\n" +
 	"\aforfeit\x18\x02 \x01(\tR\aforfeit\x12\x16\n" +
@@ -1648,7 +1672,7 @@ func file_headroom_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_headroom_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_headroom_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_headroom_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_headroom_v1_admin_proto_goTypes = []any{
 	(Disk)(0),                        // 0: headroom.v1.Disk
 	(*GetPlanRequest)(nil),           // 1: headroom.v1.GetPlanRequest
@@ -1674,49 +1698,51 @@ var file_headroom_v1_admin_proto_goTypes = []any{
 	(*OutageOrder)(nil),              // 21: headroom.v1.OutageOrder
 	(*ChangeOutagesRequest)(nil),     // 22: headroom.v1.ChangeOutagesRequest
 	(*ChangeOutagesResponse)(nil),    // 23: headroom.v1.ChangeOutagesResponse
-	nil,                              // 24: headroom.v1.SuggestAddressesRequest.PeersEntry
-	(*timestamppb.Timestamp)(nil),    // 25: google.protobuf.Timestamp
-	(*Outage)(nil),                   // 26: headroom.v1.Outage
-	(*durationpb.Duration)(nil),      // 27: google.protobuf.Duration
+	nil,                              // 24: headroom.v1.GetPlanResponse.HoldersEntry
+	nil,                              // 25: headroom.v1.SuggestAddressesRequest.PeersEntry
+	(*timestamppb.Timestamp)(nil),    // 26: google.protobuf.Timestamp
+	(*Outage)(nil),                   // 27: headroom.v1.Outage
+	(*durationpb.Duration)(nil),      // 28: google.protobuf.Duration
 }
 var file_headroom_v1_admin_proto_depIdxs = []int32{
-	3,  // 0: headroom.v1.GetBasisResponse.parts:type_name -> headroom.v1.GetBasisRequest
-	24, // 1: headroom.v1.SuggestAddressesRequest.peers:type_name -> headroom.v1.SuggestAddressesRequest.PeersEntry
-	25, // 2: headroom.v1.ForfeitRequest.silent_since:type_name -> google.protobuf.Timestamp
-	0,  // 3: headroom.v1.AttestRequest.disk:type_name -> headroom.v1.Disk
-	26, // 4: headroom.v1.GetOutagesResponse.outages:type_name -> headroom.v1.Outage
-	25, // 5: headroom.v1.OutageOrder.from:type_name -> google.protobuf.Timestamp
-	25, // 6: headroom.v1.OutageOrder.until:type_name -> google.protobuf.Timestamp
-	27, // 7: headroom.v1.OutageOrder.hold:type_name -> google.protobuf.Duration
-	21, // 8: headroom.v1.ChangeOutagesRequest.orders:type_name -> headroom.v1.OutageOrder
-	26, // 9: headroom.v1.ChangeOutagesResponse.outages:type_name -> headroom.v1.Outage
-	1,  // 10: headroom.v1.AdminService.GetPlan:input_type -> headroom.v1.GetPlanRequest
-	3,  // 11: headroom.v1.AdminService.GetBasis:input_type -> headroom.v1.GetBasisRequest
-	5,  // 12: headroom.v1.AdminService.GetUse:input_type -> headroom.v1.GetUseRequest
-	9,  // 13: headroom.v1.AdminService.ProposePlan:input_type -> headroom.v1.ProposePlanRequest
-	7,  // 14: headroom.v1.AdminService.SuggestAddresses:input_type -> headroom.v1.SuggestAddressesRequest
-	11, // 15: headroom.v1.AdminService.EndFences:input_type -> headroom.v1.EndFencesRequest
-	13, // 16: headroom.v1.AdminService.Forfeit:input_type -> headroom.v1.ForfeitRequest
-	15, // 17: headroom.v1.AdminService.Attest:input_type -> headroom.v1.AttestRequest
-	17, // 18: headroom.v1.AdminService.SetLinkState:input_type -> headroom.v1.SetLinkStateRequest
-	19, // 19: headroom.v1.AdminService.GetOutages:input_type -> headroom.v1.GetOutagesRequest
-	22, // 20: headroom.v1.AdminService.ChangeOutages:input_type -> headroom.v1.ChangeOutagesRequest
-	2,  // 21: headroom.v1.AdminService.GetPlan:output_type -> headroom.v1.GetPlanResponse
-	4,  // 22: headroom.v1.AdminService.GetBasis:output_type -> headroom.v1.GetBasisResponse
-	6,  // 23: headroom.v1.AdminService.GetUse:output_type -> headroom.v1.GetUseResponse
-	10, // 24: headroom.v1.AdminService.ProposePlan:output_type -> headroom.v1.ProposePlanResponse
-	8,  // 25: headroom.v1.AdminService.SuggestAddresses:output_type -> headroom.v1.SuggestAddressesResponse
-	12, // 26: headroom.v1.AdminService.EndFences:output_type -> headroom.v1.EndFencesResponse
-	14, // 27: headroom.v1.AdminService.Forfeit:output_type -> headroom.v1.ForfeitResponse
-	16, // 28: headroom.v1.AdminService.Attest:output_type -> headroom.v1.AttestResponse
-	18, // 29: headroom.v1.AdminService.SetLinkState:output_type -> headroom.v1.SetLinkStateResponse
-	20, // 30: headroom.v1.AdminService.GetOutages:output_type -> headroom.v1.GetOutagesResponse
-	23, // 31: headroom.v1.AdminService.ChangeOutages:output_type -> headroom.v1.ChangeOutagesResponse
-	21, // [21:32] is the sub-list for method output_type
-	10, // [10:21] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	24, // 0: headroom.v1.GetPlanResponse.holders:type_name -> headroom.v1.GetPlanResponse.HoldersEntry
+	3,  // 1: headroom.v1.GetBasisResponse.parts:type_name -> headroom.v1.GetBasisRequest
+	25, // 2: headroom.v1.SuggestAddressesRequest.peers:type_name -> headroom.v1.SuggestAddressesRequest.PeersEntry
+	26, // 3: headroom.v1.ForfeitRequest.silent_since:type_name -> google.protobuf.Timestamp
+	0,  // 4: headroom.v1.AttestRequest.disk:type_name -> headroom.v1.Disk
+	27, // 5: headroom.v1.GetOutagesResponse.outages:type_name -> headroom.v1.Outage
+	26, // 6: headroom.v1.OutageOrder.from:type_name -> google.protobuf.Timestamp
+	26, // 7: headroom.v1.OutageOrder.until:type_name -> google.protobuf.Timestamp
+	28, // 8: headroom.v1.OutageOrder.hold:type_name -> google.protobuf.Duration
+	21, // 9: headroom.v1.ChangeOutagesRequest.orders:type_name -> headroom.v1.OutageOrder
+	27, // 10: headroom.v1.ChangeOutagesResponse.outages:type_name -> headroom.v1.Outage
+	1,  // 11: headroom.v1.AdminService.GetPlan:input_type -> headroom.v1.GetPlanRequest
+	3,  // 12: headroom.v1.AdminService.GetBasis:input_type -> headroom.v1.GetBasisRequest
+	5,  // 13: headroom.v1.AdminService.GetUse:input_type -> headroom.v1.GetUseRequest
+	9,  // 14: headroom.v1.AdminService.ProposePlan:input_type -> headroom.v1.ProposePlanRequest
+	7,  // 15: headroom.v1.AdminService.SuggestAddresses:input_type -> headroom.v1.SuggestAddressesRequest
+	11, // 16: headroom.v1.AdminService.EndFences:input_type -> headroom.v1.EndFencesRequest
+	13, // 17: headroom.v1.AdminService.Forfeit:input_type -> headroom.v1.ForfeitRequest
+	15, // 18: headroom.v1.AdminService.Attest:input_type -> headroom.v1.AttestRequest
+	17, // 19: headroom.v1.AdminService.SetLinkState:input_type -> headroom.v1.SetLinkStateRequest
+	19, // 20: headroom.v1.AdminService.GetOutages:input_type -> headroom.v1.GetOutagesRequest
+	22, // 21: headroom.v1.AdminService.ChangeOutages:input_type -> headroom.v1.ChangeOutagesRequest
+	2,  // 22: headroom.v1.AdminService.GetPlan:output_type -> headroom.v1.GetPlanResponse
+	4,  // 23: headroom.v1.AdminService.GetBasis:output_type -> headroom.v1.GetBasisResponse
+	6,  // 24: headroom.v1.AdminService.GetUse:output_type -> headroom.v1.GetUseResponse
+	10, // 25: headroom.v1.AdminService.ProposePlan:output_type -> headroom.v1.ProposePlanResponse
+	8,  // 26: headroom.v1.AdminService.SuggestAddresses:output_type -> headroom.v1.SuggestAddressesResponse
+	12, // 27: headroom.v1.AdminService.EndFences:output_type -> headroom.v1.EndFencesResponse
+	14, // 28: headroom.v1.AdminService.Forfeit:output_type -> headroom.v1.ForfeitResponse
+	16, // 29: headroom.v1.AdminService.Attest:output_type -> headroom.v1.AttestResponse
+	18, // 30: headroom.v1.AdminService.SetLinkState:output_type -> headroom.v1.SetLinkStateResponse
+	20, // 31: headroom.v1.AdminService.GetOutages:output_type -> headroom.v1.GetOutagesResponse
+	23, // 32: headroom.v1.AdminService.ChangeOutages:output_type -> headroom.v1.ChangeOutagesResponse
+	22, // [22:33] is the sub-list for method output_type
+	11, // [11:22] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_admin_proto_init() }
@@ -1731,7 +1757,7 @@ func file_headroom_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_admin_proto_rawDesc), len(file_headroom_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -207,7 +207,7 @@ const alreadyApplied = "The cluster already has this topology (version %d).\n"
 // commit makes the difference that the operator has seen, which may be none.
 func (a *admin) commit(p *proposal, diff placement.Diff) error {
 	a.shown = diff
-	now, err := a.change(false, p.derive)
+	now, err := a.change(false, p.deriveWithDetours)
 	if err == nil && a.result.Applied {
 		a.say("The topology is now version %d.\n", now.Version)
 	} else if err == nil {

@@ -5,8 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
@@ -25,6 +29,27 @@ func (s *Service) holdersAt(ctx context.Context, patience time.Duration, p *plan
 		books[id] = f.leader(id).Books
 	}
 	return books
+}
+
+// encodedHolders is holdersAt for a command, which signs its own copies of the charges.
+func (s *Service) encodedHolders(ctx context.Context, p *plan.Plan, numbers []uint32) (map[uint32][]byte, error) {
+	if len(numbers) == 0 {
+		return nil, nil
+	}
+	var stewards []unit.StewardID
+	for _, n := range slices.Compact(slices.Sorted(slices.Values(numbers))) {
+		if int(n) >= len(p.Stewards) {
+			return nil, status.Errorf(codes.InvalidArgument, "the cluster has no steward with the number %d", n)
+		}
+		stewards = append(stewards, unit.StewardID(n))
+	}
+	encoded := map[uint32][]byte{}
+	for id, books := range s.holdersAt(ctx, chargesPatience, p, stewards) {
+		if books != nil {
+			encoded[uint32(id)] = codec.Marshal(books)
+		}
+	}
+	return encoded, nil
 }
 
 // copyCharges has a reroute keep room on the new links for the edges that will not hear of it.

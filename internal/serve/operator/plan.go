@@ -74,6 +74,9 @@ func (s *Service) GetPlan(ctx context.Context, r *v1.GetPlanRequest) (*v1.GetPla
 	if r.Drained {
 		s.describeBooks(ctx, p, out)
 	}
+	if out.Holders, err = s.encodedHolders(ctx, p, r.HoldersOf); err != nil {
+		return nil, err
+	}
 	return out, nil
 }
 

@@ -117,6 +117,24 @@ func TestADeadEdgesTrafficIsCountedOnTheWayRound(t *testing.T) {
 	c.prints("EXPIRES", reserve("small", "e2", "100Mbps")...)
 }
 
+func TestADeadEdgesTrafficIsCountedWhereAnApplySendsIt(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	reserve := func(id, edge, rate string) []string {
+		return []string{"reserve", id, "--edge", edge, "--path", "vod", "--rate", rate, "--ttl", "10m", "--wait", "1s"}
+	}
+	c.prints("EAST/east", reserve("film", "e1", "600Mbps")...)
+	c.Do(workload.Kill, "e1")
+	costlier := rig.WriteFile(t, "costlier.yaml", strings.Replace(inventory, "ducts: [river]", "ducts: [river], metric: 9", 1))
+	c.Headroom("apply", "--yes", costlier)
+	c.refuses("WEST/west", reserve("large", "w1", "500Mbps")...)
+	c.prints("have not heard of a reroute: e1", "status")
+	c.prints("already has this topology", "apply", costlier)
+	c.Do(workload.Restart, "e1")
+	c.prints("WEST/west", "get", "film", "--edge", "e1")
+	c.prints("EXPIRES", reserve("rest", "w1", "350Mbps")...)
+}
+
 func TestRankPutsTheWorstFailureFirst(t *testing.T) {
 	t.Parallel()
 	c := start(t)

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"slices"
 	"time"
 
 	"headroom/internal/config/placement"
@@ -75,6 +76,9 @@ func (t *trial) orderOutage() bool {
 		t.Check.Fail(check.Stuck, "version %d of the plan has lost the inventory", p.Version)
 		return false
 	}
+	if t.chance(0.15) {
+		return t.applyMetric(inv)
+	}
 	order := placement.OutageOrder{Name: pick(t.rand, pick(t.rand, coreCircuits...), pick(t.rand, coreCircuits...), pick(t.rand, inv.Circuits...).ID, "river", "east")}
 	switch {
 	case len(p.Outages) > 0 && t.chance(0.5):
@@ -85,6 +89,31 @@ func (t *trial) orderOutage() bool {
 		order.Until = order.From.Add(t.spell())
 	}
 	return t.order(order)
+}
+
+// applyMetric has an admin change paths, by giving one circuit another metric.
+func (t *trial) applyMetric(inv *topology.Inventory) bool {
+	inv.Base = *placement.Topology(t.Plan())
+	for i := range inv.Base.Edges {
+		inv.Base.Edges[i].Paths = nil
+	}
+	for i, site := range inv.Sites { // An edge that is leaving only carries others' traffic.
+		inv.Sites[i].Edge = slices.ContainsFunc(inv.Base.Edges, func(e topology.Edge) bool { return e.ID == site.ID })
+	}
+	inv.Circuits[t.rand.IntN(len(inv.Circuits))].Metric = pick[topology.Metric](t.rand, 1, 2, 5, 20)
+	next := t.Plan()
+	net, err := routing.ToKeep(inv)
+	if err == nil {
+		next, _, err = placement.Change(t.Plan(), net, t.Time())
+	}
+	if err != nil {
+		t.Check.Fail(check.Stuck, "the inventory cannot be applied again: %v", err)
+	}
+	if err != nil || next == t.Plan() {
+		return false
+	}
+	t.propose(t.Applied(next))
+	return true
 }
 
 // order proposes the plan that some orders make of the newest, and reports whether they change anything.

@@ -30,3 +30,11 @@ func (c *Cluster) Unsigned(next *plan.Plan) *plan.Plan {
 	c.reroutes = append(c.reroutes, next)
 	return next
 }
+
+// Applied completes a plan that an admin has made of the newest, as the command does.
+func (c *Cluster) Applied(next *plan.Plan) *plan.Plan {
+	if next.HasInventory() {
+		placement.CopyCharges(c.Plan(), next, c.LeadersBooks())
+	}
+	return next
+}

@@ -217,17 +217,35 @@ func TestADetourCountsAgainstClassLimits(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAnApplyKeepsNoRoomForASilentEdgesTraffic(t *testing.T) {
+// roomAfterAnApply has an apply send a dead edge's film by the west, and returns what an edge there can still book.
+func (s *stage) roomAfterAnApply(costlier *topology.Topology) unit.Kbps {
+	s.obtain(time.Second, "a film", silentEast, s.request("vod", silentUse, 2*time.Minute))
+	s.Machines[silentEast].PowerOff()
+	next, _, err := placement.Change(s.Plan(), costlier, s.Time())
+	if err != nil {
+		s.fatalf("%v", err)
+	}
+	s.enact(s.Applied(next))
+	s.Run(time.Second)
+	return s.roomAt(liveWest)
+}
+
+func costlierEast() *topology.Topology {
+	return hubsWith("[east, head], capacity: 1Gbps}", "[east, head], capacity: 1Gbps, metric: 9}")
+}
+
+func TestAnApplyKeepsRoomForASilentEdgesTraffic(t *testing.T) {
 	scriptOn(t, twoHubs, 1, func(s *stage) {
-		s.obtain(time.Second, "a film", silentEast, s.request("vod", silentUse, 2*time.Minute))
-		s.Machines[silentEast].PowerOff()
-		next, _, err := placement.Change(s.Plan(), hubsWith("[east, head], capacity: 1Gbps}", "[east, head], capacity: 1Gbps, metric: 9}"), s.Time())
-		if err != nil {
-			s.fatalf("%v", err)
+		if room := s.roomAfterAnApply(costlierEast()); room == 0 || room > unit.Gbps-silentUse {
+			s.fatalf("the west books %d kbps beside the dead edge's film", room)
 		}
-		s.enact(next)
-		s.Run(time.Second)
-		if room := s.roomAt(liveWest); room <= unit.Gbps-silentUse {
+	})
+}
+
+func TestKnownIssueAnApplyWithoutAnInventoryKeepsNoRoomForASilentEdgesTraffic(t *testing.T) {
+	routed := func(net *topology.Topology) *topology.Topology { net.Inventory = nil; return net }
+	scriptOn(t, func() *topology.Topology { return routed(twoHubs()) }, 1, func(s *stage) {
+		if room := s.roomAfterAnApply(routed(costlierEast())); room <= unit.Gbps-silentUse {
 			s.fatalf("the west books only %d kbps beside the dead edge's film, so the issue is fixed", room)
 		}
 	})
