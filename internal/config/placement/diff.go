@@ -47,6 +47,13 @@ func (d Diff) String() string {
 	return b.String()
 }
 
+func shortTTLText(p *plan.Plan) string {
+	if p.ShortTTL == 0 {
+		return ""
+	}
+	return topology.FormatDuration(p.ShortTTL)
+}
+
 // Compare lists how a later version of a plan differs from old. It leaves out peers and backups,
 // but for a node's first backup outside its region, which is worth a change by itself.
 func Compare(old, next *plan.Plan) Diff {
@@ -54,6 +61,7 @@ func Compare(old, next *plan.Plan) Diff {
 	d.outages(old, next)
 	d.altered("setting", "max_ttl", "", topology.FormatDuration(old.MaxTTL), topology.FormatDuration(next.MaxTTL))
 	d.altered("setting", "lease", "", topology.FormatDuration(old.Lease), topology.FormatDuration(next.Lease))
+	d.altered("setting", "short_ttl", "", shortTTLText(old), shortTTLText(next))
 	d.altered("setting", "wait", "", topology.FormatDuration(old.Wait), topology.FormatDuration(next.Wait))
 	d.altered("setting", "copy_size", "", topology.FormatSize(old.CopySize()), topology.FormatSize(next.CopySize()))
 	d.altered("setting", "classes", "", classesText(old.Classes), classesText(next.Classes))

@@ -35,6 +35,9 @@ func (d *draft) follow(t *topology.Topology) error {
 	if t.MaxTTL+t.Lease != d.old.MaxTTL+d.old.Lease {
 		d.next.ReachEnds = 0
 	}
+	if d.next.ShortTTL = t.ShortTTL; t.ShortTTL > 0 && !d.next.Allows(plan.GrowthFeatures) {
+		return d.next.Require(plan.GrowthFeatures, "short_ttl")
+	}
 	d.next.Classes, d.next.Tenants, d.next.OwnerLimit = t.Classes, t.Tenants, t.OwnerLimit
 	d.rememberTenants()
 	d.next.Inventory = t.Inventory

@@ -54,6 +54,10 @@ func Hazards(old, next *plan.Plan, t *topology.Topology) []string {
 		hazards = append(hazards, fmt.Sprintf("It lowers max_ttl from %s to %s. A session that renews with a longer ttl is refused, and ends.",
 			topology.FormatDuration(old.MaxTTL), topology.FormatDuration(next.MaxTTL)))
 	}
+	if next.ShortTTL > 0 && (old.ShortTTL == 0 || next.ShortTTL < old.ShortTTL) {
+		hazards = append(hazards, fmt.Sprintf("With short_ttl at %s, the sessions of an edge that is cut off end after about %s.",
+			topology.FormatDuration(next.ShortTTL), topology.FormatDuration(next.ShortTTL+next.Lease)))
+	}
 	return slices.Concat(hazards, tenantHazards(old, next), outageHazards(old, next), fewRenames(slices.Concat(unstatedRenames(old, next), returningNames(old, next, t))), cutShort(old, next, t))
 }
 

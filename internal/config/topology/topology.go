@@ -48,9 +48,10 @@ const (
 type Topology struct {
 	MaxTTL    time.Duration
 	Lease     time.Duration
-	TrustDisk plan.Trust   // It applies to the edges that have no setting of their own.
-	TrustRTC  plan.Trust   // So does this.
-	Classes   []plan.Class // The most important comes first.
+	ShortTTL  time.Duration // It is zero if the file gives none.
+	TrustDisk plan.Trust    // It applies to the edges that have no setting of their own.
+	TrustRTC  plan.Trust    // So does this.
+	Classes   []plan.Class  // The most important comes first.
 	Links     []Link
 	Edges     []Edge
 

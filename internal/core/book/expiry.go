@@ -27,6 +27,7 @@ type block struct {
 	refused  uint64    // It has a bit for each slot that is Book.Refused.
 	doubted  uint64    // It has a bit for each slot that is Book.Doubted.
 	covered  uint64    // It has a bit for each slot that is Book.Covered.
+	long     uint64    // It has a bit for each slot that is Book.Long.
 	stated   uint64    // It has a bit for each slot that is Book.Stated.
 	statedIn uint64    // Those bits hold only in this Book.era.
 	bound    unit.Time // None of its entries expires before this.

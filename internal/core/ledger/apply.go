@@ -52,7 +52,9 @@ func (l *Ledger) perform(op Op) bool {
 	case op.Reclaim != nil:
 		return l.reclaim(op.Reclaim)
 	case op.Allow != nil:
-		return l.allow(op.Allow)
+		return l.allow(op.Allow, wire.Allowance{Raised: op.Allow.Total})
+	case op.Forgo != nil:
+		return l.allow(op.Forgo, wire.Allowance{Lowered: op.Forgo.Total})
 	case op.Shrink != nil:
 		return l.shrinkAccount(op.Shrink)
 	case op.Lapse != nil:

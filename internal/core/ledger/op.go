@@ -41,8 +41,9 @@ type Op struct {
 
 	SetSecret *proof.Secret `pb:"24" since:"6"`
 
-	Allow  *Allow   `pb:"80" since:"8"`
-	Shrink *Reclaim `pb:"81" since:"8"` // Its Horizon is the short one.
+	Allow  *Transfer `pb:"80" since:"8"` // Raise a long allowance.
+	Forgo  *Transfer `pb:"82" since:"8"` // Lower one.
+	Shrink *Reclaim  `pb:"81" since:"8"` // Its Horizon is the short one.
 }
 
 // Caller is the run that an operation is for. Operations for any but an account's current

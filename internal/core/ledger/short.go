@@ -11,13 +11,6 @@ import (
 // and charge.go's rule holds for each. An allowance starts whole, and only its edge's word lowers it. A raise takes nothing from the pool.
 // See journal/a-short-horizon.md.
 
-// Allow brings the totals of an allowance up to the edge's.
-type Allow struct {
-	Caller Caller         `pb:"1" since:"8"`
-	Link   unit.LinkID    `pb:"2" since:"8"`
-	Totals wire.Allowance `pb:"3" since:"8"`
-}
-
 // Shrinks reports whether the charge has a short deadline that comes before its last.
 func (c *Charge) Shrinks() bool { return c.Soon != Deadline{} && c.Soon.Horizon < c.Deadline.Horizon }
 
@@ -53,13 +46,14 @@ func (l *Ledger) putOffSoon(c *Charge, t Term) {
 	}
 }
 
-func (l *Ledger) allow(w *Allow) bool {
+// allow brings one of an allowance's totals up to the edge's.
+func (l *Ledger) allow(w *Transfer, totals wire.Allowance) bool {
 	a := l.Current(w.Caller)
 	if a == nil || a.Soon == (Deadline{}) || l.Link(w.Link) == nil || l.OfferOf(a.Node) != nil {
 		return false
 	}
 	was := a.Total(w.Link).Long
-	is := was.OrLater(w.Totals)
+	is := was.OrLater(totals)
 	if is == was || is.Kbps() < 0 || is.Kbps() > wire.Unknown {
 		return false
 	}

@@ -10,15 +10,11 @@ import (
 // hearAllowance records what an edge has made of its allowance. It may spend a raise once a line has told it of that.
 func (l *leader) hearAllowance(s *session, t *allocation, a *ledger.Account, line *wire.ReportLine) {
 	was := a.Total(line.Link).Long
-	is := was.OrLater(line.Long)
-	if is == was || is.Raised > was.Raised && l.withholds(s.node) {
-		return
-	}
-	op := ledger.Op{Allow: &ledger.Allow{Caller: s.caller, Link: line.Link, Totals: is}}
-	if is.Raised == was.Raised {
-		l.doWithin(op, returnWait)
-	} else if l.do(op) {
+	if line.Long.Raised > was.Raised && !l.withholds(s.node) && l.do(ledger.Op{Allow: &ledger.Transfer{Caller: s.caller, Link: line.Link, Total: line.Long.Raised}}) {
 		l.mention(t.holder(s), false)
+	}
+	if line.Long.Lowered > was.Lowered {
+		l.doWithin(ledger.Op{Forgo: &ledger.Transfer{Caller: s.caller, Link: line.Link, Total: line.Long.Lowered}}, returnWait)
 	}
 }
 

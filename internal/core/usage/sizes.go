@@ -108,8 +108,8 @@ func (t *Table) Renewed(m Member, until unit.Time) {
 func (t *Table) Joined(m Member, until unit.Time) { t.noteHabit(m, Habit{JoinedUntil: until}) }
 
 func (t *Table) noteHabit(m Member, seen Habit) {
-	if t.Part != nil && m.Span.part != nil {
-		t.Part.noteHabit(Member{Group: m.Group, Span: m.Span.part, Rate: m.Rate}, seen)
+	if t.Part != nil && m.Span.parts[coveredPart] != nil {
+		t.Part.noteHabit(Member{Group: m.Group, Span: m.Span.parts[coveredPart], Rate: m.Rate}, seen)
 	}
 	var buf [8]level
 	var likely int

@@ -28,8 +28,8 @@ type Span struct {
 	own    Link
 	plain  unit.Kbps
 
-	part   *Span // It stands for this one in the table's Part.
-	InPart int   // So many members are there.
+	parts  [partKinds]*Span // They stand for this one in the table's Part and Long.
+	InPart int              // So many members are in the Part.
 }
 
 // Load is bandwidth, with what groups take apart from the rest.
@@ -81,8 +81,9 @@ type Table struct {
 	crossings int // The wide groups' spans have so many links together.
 	held      int // The Holdings take so many bytes.
 
-	Part   *Table // See part.go. It may be nil.
-	isPart bool
+	Part, Long *Table // See part.go. Either may be nil.
+	isPart     bool
+	kind       partKind
 }
 
 // group is the members of one group. Most groups are uniform, with one span and one rate, and need no more than this.
@@ -110,6 +111,9 @@ func (t *Table) Rerank() {
 	}
 	if t.Part != nil {
 		t.Part.Rerank()
+	}
+	if t.Long != nil {
+		t.Long.Rerank()
 	}
 }
 
@@ -222,7 +226,7 @@ func (t *Table) Highest(key Group, l *Link, fromRank int, without Member) (rate 
 	if without.Group != key {
 		without = Member{}
 	} else if t.isPart {
-		without.Span = without.Span.part
+		without.Span = without.Span.parts[t.kind]
 	}
 	var buf [8]level
 	for _, top := range t.topsWithout(buf[:0], key, g, l, without) {

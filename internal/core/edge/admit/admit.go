@@ -116,6 +116,7 @@ func (d *Desk) Work(now unit.Mono) unit.Mono {
 	d.AgeTenants(now)
 	d.ageDateRequests(now)
 	d.announceCover()
+	d.SortLong()
 	wake := min(d.expire(), d.Router.MoveSome(now, bound), d.SeekExcess(now), d.countOverdue())
 	if bound {
 		wake = min(wake, d.ReviewCover(now))

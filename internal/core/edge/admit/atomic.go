@@ -22,6 +22,9 @@ type batch struct {
 	weighed int           // Its parts have weighed so many shares.
 	whole   quota.Weighing
 	search  search
+
+	overAllowance   *call.Answer // This is the rejection of the first part that lacks a long allowance,
+	overAllowanceAt int          // and that is the part.
 }
 
 // atomic returns OK, or the answer of the part that failed.
@@ -43,16 +46,20 @@ func (d *Desk) attempt(r *call.Request, patient bool) *call.Answer {
 	b, admits, admitted, lapsed, logged := &d.batch, d.admits, d.admitted, d.lapsed, d.Log.Pending()
 	trial := d.BeginTrial(keyOf(&r.Parts[0]), len(r.Parts))
 	defer trial.Close()
+	b.overAllowance = nil
 	results, failure := d.tryParts(r, trial, patient)
 	trial.TakeBack()
 	invariant.Check(d.Log.Pending() == logged, "a trial logs nothing")
-	if failure == nil && d.weighWhole(trial) == policy.Fits {
+	hasQuota := failure == nil && d.weighWhole(trial) == policy.Fits
+	if hasQuota && b.overAllowance == nil {
 		trial.Commit()
 		b.results = results
 		return &done
 	}
 	d.admits, d.admitted, d.lapsed = admits, admitted, lapsed
 	switch {
+	case hasQuota:
+		return d.rejectOverAllowance(r)
 	case failure == nil:
 		return d.rejectWhole(r, trial)
 	case failure.Outcome == call.Unavailable: // That is about the edge, and leaves open what an earlier attempt has done.

@@ -163,6 +163,9 @@ func (d *Desk) choose(k book.Key, choices []choice, was *charge.Holding, old boo
 			if c.refusal == nil && weighs {
 				d.weigh(asker, c, was)
 			}
+			if c.refusal == nil {
+				c.refusal = d.overAllowance(k, c, was, len(choices) == 1)
+			}
 		}
 		switch {
 		case c.refusal != nil && c.refusal.Reason == call.CatchingUp && patient:
@@ -170,6 +173,8 @@ func (d *Desk) choose(k book.Key, choices []choice, was *charge.Holding, old boo
 				d.waits.lacking = c.Needs
 				return nil, wait
 			}
+		case c.refusal != nil && c.refusal.Reason == call.QuotaOnItsWay && patient:
+			return nil, d.rejectChoice(asker, c)
 		case c.refusal != nil:
 		case c.Verdict == policy.Fits:
 			if coming != nil {

@@ -57,11 +57,17 @@ func (d *Desk) tryMove(m *routes.Move, k book.Key, old book.Entry) (moved bool) 
 			lacks = max(lacks, more)
 		}
 	}
-	switch refusal := d.barred(k, c, &was, old); {
+	refusal := d.barred(k, c, &was, old)
+	if refusal == nil && lacks == 0 {
+		refusal = d.AskAllowances(k, &c.Change, &was)
+	}
+	switch {
 	case refusal == nil && lacks == 0:
 		d.Admit(k, &c.Change, &was, old, call.Moved)
 		m.Moved(d.Clock.Mono(), k, was.Group.Key, old.Rate)
 		return true
+	case lacks == 0 && refusal.Reason == call.QuotaOnItsWay: // It has its quota, so the next pass must not wait for more.
+		m.Lacks(1, func(s *quota.Share) unit.Kbps { return c.More(s, &was) })
 	case neverFits(refusal), refusal != nil && refusal.Reason == call.OverLimit:
 		m.Bar(k)
 		return false

@@ -30,6 +30,8 @@ type Books struct {
 	tenancy
 	lookAt unit.Mono // The books do not look before then whether all use fits.
 	trial  *Trial
+
+	sorting work.Job // See SortLong.
 }
 
 // New returns the books of a replayed log, and the job of charging every live entry, which must be done before any other use.
@@ -116,6 +118,7 @@ func (b *Books) Admit(k book.Key, c *Change, was *Holding, old book.Entry, kind 
 
 // admit is told by which key the policy knows the request.
 func (b *Books) admit(asker, k book.Key, c *Change, was *Holding, old book.Entry, kind call.EventKind) {
+	b.allow(k, c, was)
 	for _, s := range c.Route.Shares {
 		more := c.More(s, was)
 		if c.SentHome && c.Rate <= old.Rate && more > 0 {
@@ -151,10 +154,12 @@ func (b *Books) Restate(k book.Key, c *Change, was *Holding, old book.Entry, v b
 		b.Book.PutBytes(k, c.Text, c.Entry)
 		b.enlist(k, c.Text, &c.Entry)
 	} else {
+		b.forgetLong(k, &old, was.Route)
 		b.enlist(k, c.Text, &c.Entry)
 		b.delist(k, b.Book.Text(k), &old, was)
 		b.Book.PutBytes(k, c.Text, c.Entry)
 	}
+	b.sortLong(k, c)
 	confirms := len(b.State.Breaks.Listed) > 0 && b.Book.SetDoubted(k, false) // A reader may be spared a mere renewal.
 	v.Renewal = c.Entry.Renews(old) && !confirms
 	b.RecordEvent(k, v, c.Text, c.Entry, c.Route.Names)
@@ -195,6 +200,7 @@ func (b *Books) free(k book.Key, entry book.Entry, v book.Event, until unit.Time
 	}
 	v.Until = until
 	b.RecordEvent(k, v, text, entry, r.Names)
+	b.forgetLong(k, &entry, r)
 	b.delist(k, text, &entry, &was)
 	of := b.tenantOf(text, &entry)
 	b.countEnd(of)

@@ -180,10 +180,7 @@ func (b *Books) Ask(k book.Key, is, was *Holding) {
 
 // amongCovered returns a holding as it would be if its group had only the covered members.
 func (b *Books) amongCovered(h Holding) Holding {
-	if h.Group.table = b.Usage.Part; !b.Usage.Part.Has(h.Group.Key) {
-		h.Group = group{}
-	}
-	return h
+	return h.among(b.Usage.Part)
 }
 
 // CarriesOn reports whether a holding takes no more of a share than another, whichever other members their groups have.

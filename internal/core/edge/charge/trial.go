@@ -1,6 +1,7 @@
 package charge
 
 import (
+	"bytes"
 	"slices"
 
 	"headroom/internal/core/book"
@@ -26,11 +27,12 @@ type Trial struct {
 	deeds   []func() // These make the changes.
 }
 
-// standing is a key's text and entry, and whether it is covered. All are zero if it is not live, and it may then have a bar.
+// standing is a key's text and entry, and whether it is covered and long. All are zero if it is not live, and it may then have a bar.
 type standing struct {
 	text    []byte
 	entry   book.Entry
 	covered bool
+	long    bool
 	bar     book.Bar
 }
 
@@ -102,7 +104,10 @@ func (t *Trial) try(k book.Key, is standing, deed func()) {
 	b := t.books
 	var was standing
 	if entry, state := b.Find(k); state == book.Live {
-		was = standing{text: b.Text(k), entry: entry, covered: b.IsCovered(k)}
+		was = standing{text: b.Text(k), entry: entry, covered: b.IsCovered(k), long: b.isLong(k)}
+	}
+	if is.long = was.long; is.entry != was.entry || !bytes.Equal(is.text, was.text) { // One that is only covered is not sorted again.
+		is.long = is.live() && b.outlasts(t.routeOf(&is), &is.entry)
 	}
 	held := t.holding(&was)
 	refused := b.refusedOn(k, &held)
@@ -159,6 +164,9 @@ func (t *Trial) count(k book.Key, s *standing, one int) {
 	b.count(k, s.text, &s.entry, on, one, before)
 	if s.covered {
 		b.countCovered(s.text, &s.entry, on, one)
+	}
+	if s.long {
+		b.countLong(s.text, &s.entry, on, one)
 	}
 }
 

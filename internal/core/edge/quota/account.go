@@ -33,6 +33,7 @@ type account struct {
 	epoch     unit.Epoch
 	horizon   unit.Time
 	promise   promise
+	soon      shortHorizon
 	mark      accountMark
 	offering  bool // The run has closed, and the steward has yet to take the offer of its slack.
 
@@ -40,7 +41,7 @@ type account struct {
 
 	fences fenceList
 
-	carriedUntil unit.Time // This was the horizon under the steward's previous generation, if that is known.
+	carriedUntil unit.Time // The steward's previous generation has freed nothing before this, if it is known.
 	succession   succession
 
 	end     exchange.End
@@ -69,7 +70,7 @@ func (a *account) refound(c contact.Contact) {
 			s.fitted = wire.Unknown
 		}
 	}
-	*a = account{Contact: c, shares: a.shares, lines: a.lines, carriedUntil: a.horizon, succession: succession{open: true}}
+	*a = account{Contact: c, shares: a.shares, lines: a.lines, carriedUntil: a.keptUntil(), succession: succession{open: true}}
 	a.enter(0)
 }
 
@@ -77,10 +78,10 @@ func (a *account) refound(c contact.Contact) {
 func (a *account) enter(epoch unit.Epoch) {
 	a.epoch, a.checkedIn, a.horizon = epoch, false, 0
 	a.promise.until, a.promise.lastsTo = 0, 0
-	a.fences = fenceList{}
+	a.fences, a.soon = fenceList{}, shortHorizon{}
 	for _, s := range a.shares {
 		s.granted, s.returned, s.sent, s.draining, s.gauge = 0, 0, 0, false, policy.Estimator{}
-		s.inherits, s.stated, s.overfull, s.renewals = false, false, false, nil
+		s.inherits, s.stated, s.overfull, s.renewals, s.long = false, false, false, nil, nil
 	}
 }
 
@@ -155,6 +156,9 @@ func (q *Accounts) noteSent(a *account, m wire.Message) {
 			s.sent = r.Lines[i].Returned
 			a.mark.note(s)
 		}
+		if s := q.shares[r.Lines[i].Link]; s != nil && s.noteLowering(&r.Lines[i]) {
+			a.mark.note(s)
+		}
 	}
 }
 
@@ -198,7 +202,7 @@ func (q *Accounts) report(now unit.Mono, a *account, further bool) {
 	case renew:
 		q.pacer.Spend(work.Cost(len(a.shares)) * work.Glance)
 		for _, s := range a.shares {
-			if s.used != s.told {
+			if s.used != s.told || s.long.unsettled() {
 				s.queueLine()
 			}
 		}
@@ -285,6 +289,7 @@ func (q *Accounts) hearStatement(from unit.NodeID, m *wire.Statement) {
 			q.moved += gained
 		}
 		s.granted, s.returned, s.sent = max(s.granted, l.Granted), max(s.returned, l.Returned), max(s.sent, l.Returned)
+		s.takeAllowance(l.Long)
 		switch {
 		case s.stated:
 		case l.Removed:

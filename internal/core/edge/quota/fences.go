@@ -183,6 +183,7 @@ func (q *Accounts) describeFences() (shown []view.Fence) {
 			if i < 0 {
 				i, shown = len(shown), append(shown, view.Fence{Name: f.Name})
 			}
+			shown[i].Soon = max(shown[i].Soon, f.Soon)
 			shown[i].Until, shown[i].LastHeard = max(shown[i].Until, f.Until), max(shown[i].LastHeard, f.Renewed)
 		}
 	}

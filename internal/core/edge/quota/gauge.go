@@ -79,7 +79,7 @@ func (q *Accounts) reviewShare(now unit.Mono, s *Share) unit.Mono {
 	if move.Send != policy.Silent {
 		s.mention(move.Send == policy.Urgent)
 	}
-	return min(move.Next, q.reviewRelief(now, s), q.reviewRenewals(now, s))
+	return min(move.Next, q.reviewRelief(now, s), q.reviewRenewals(now, s), q.reviewAllowance(now, s))
 }
 
 // handBack returns some of a share's slack. The next report says so, once the releases behind it are synced.
@@ -117,7 +117,7 @@ func (s *Share) queueLine() {
 func (q *Accounts) line(now unit.Mono, s *Share) wire.ReportLine {
 	l := wire.ReportLine{
 		Link: s.Link, Reuses: s.reuses, Returned: s.returned, Used: s.taken(), Standby: s.standby, Leaving: s.Leaving, Urgent: s.urgent,
-		Signal: s.gauge.Signal(now, s.taken()), Census: q.takeCensus(now, s), Restored: q.takeRestored(now, s), ByClass: q.useByClass(s),
+		Signal: s.gauge.Signal(now, s.taken()), Census: q.takeCensus(now, s), Restored: q.takeRestored(now, s), ByClass: q.useByClass(s), Long: s.long.wanted(),
 	}
 	s.pending, s.urgent, s.told = false, false, s.used
 	return l

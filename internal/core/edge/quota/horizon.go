@@ -24,6 +24,7 @@ func (q *Accounts) hearHorizon(a *account, m *wire.Statement) {
 	p, left := &a.promise, cmp.Or(m.Lasts, max(q.plan.MaxTTL+q.plan.Lease, q.plan.Reach))
 	asked := max(p.checkInAt, a.end.AskedAt())
 	p.until, p.lastsTo = max(p.until, m.Horizon), max(p.lastsTo, asked.Add(left))
+	a.soon.hear(m.Soon, asked, m.SoonLasts)
 	q.followHorizon(a)
 }
 
@@ -31,6 +32,13 @@ func (q *Accounts) hearHorizon(a *account, m *wire.Statement) {
 // The ledger's allowance covers MaxLead, by which the calendar alone decides between sound clocks.
 func (q *Accounts) followHorizon(a *account) {
 	if p := &a.promise; a.horizon < p.until {
-		a.horizon = max(a.horizon, min(p.until, q.clock.Now().Add(p.lastsTo.Sub(q.clock.Mono())+clock.MaxLead)))
+		a.horizon = max(a.horizon, q.byBothClocks(p.until, p.lastsTo))
 	}
+	if h := &a.soon; h.at < h.until {
+		q.moveSoon(a, q.byBothClocks(h.until, h.lastsTo))
+	}
+}
+
+func (q *Accounts) byBothClocks(until unit.Time, lastsTo unit.Mono) unit.Time {
+	return min(until, q.clock.Now().Add(lastsTo.Sub(q.clock.Mono())+clock.MaxLead))
 }

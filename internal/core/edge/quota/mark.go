@@ -33,6 +33,7 @@ type markedAccount struct {
 	CheckedIn bool        `pb:"2"`
 	Horizon   unit.Time   `pb:"3"`
 	Leader    unit.NodeID `pb:"4"`
+	Soon      unit.Time   `pb:"80" since:"8"`
 }
 
 // markedEpoch says which totals these are. A page that is left from any others is ignored.
@@ -63,6 +64,8 @@ type markedShare struct {
 	Draining bool        `pb:"4"`
 	Inherits bool        `pb:"5"`
 	Overfull bool        `pb:"6" since:"8"`
+
+	Long wire.Allowance `pb:"80" since:"8"`
 }
 
 // resumptions counts the processes that have resumed a run in this boot.
@@ -100,7 +103,7 @@ func (q *Accounts) markAccount(a *account) {
 		q.env.Remember(a.pageKey(p), codec.Marshal(&page))
 	}
 	a.mark.pages = a.mark.pages[:0]
-	if m := (markedAccount{Of: of, CheckedIn: a.checkedIn, Horizon: a.horizon, Leader: a.Leader}); m != a.mark.written {
+	if m := (markedAccount{Of: of, CheckedIn: a.checkedIn, Horizon: a.horizon, Leader: a.Leader, Soon: a.soon.at}); m != a.mark.written {
 		a.mark.written = m
 		q.env.Remember(a.markKey(), codec.Marshal(&a.mark.written))
 	}
@@ -117,7 +120,7 @@ func (q *Accounts) markedShares(a *account, p sharePage) (marked []markedShare) 
 			shares = []*Share{link}
 		}
 		for _, s := range shares {
-			marked = append(marked, markedShare{Link: s.Link, Granted: s.granted, Returned: s.sent, Draining: s.draining, Inherits: s.inherits, Overfull: s.overfull})
+			marked = append(marked, markedShare{Link: s.Link, Granted: s.granted, Returned: s.sent, Draining: s.draining, Inherits: s.inherits, Overfull: s.overfull, Long: s.long.saved()})
 		}
 	}
 	return marked
@@ -135,6 +138,7 @@ func (q *Accounts) ResumeAccounts(b disk.Boot) {
 		}
 		// A check-in would fetch the ledger's totals, which lack the returns that are still on their way under this run.
 		a.epoch, a.horizon, a.stocked = m.Of.Epoch, m.Horizon, true
+		q.moveSoon(a, m.Soon)
 		if int(m.Leader) < len(q.plan.Nodes) { // Otherwise it joined in a plan that has yet to arrive.
 			a.Leader = m.Leader
 		}
@@ -152,6 +156,7 @@ func (q *Accounts) resumeShares(a *account, shares []markedShare) {
 		if s := q.shares[marked.Link]; s != nil && s.account == a {
 			s.granted, s.returned, s.sent, s.draining = marked.Granted, marked.Returned, marked.Returned, marked.Draining
 			s.inherits, s.overfull = marked.Inherits, marked.Overfull
+			s.takeAllowance(marked.Long)
 			for _, limit := range s.Limits() { // Any that the mark has come next.
 				limit.inherits = !s.Overdrawn()
 			}

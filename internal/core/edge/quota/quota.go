@@ -92,6 +92,8 @@ type Accounts struct {
 	apart        bool // See restored.go.
 	CoverChanged bool // Quota or use has changed since the books last looked whether all fits.
 
+	unsorted bool // See BeginSorting.
+
 	unlogged record.Witnesses
 	logAt    unit.Mono // They need a frame from then on.
 	reviews  reviews

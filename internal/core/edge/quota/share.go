@@ -36,6 +36,8 @@ type Share struct {
 	excused  unit.Kbps // So much of the use is not covered, and is to have no quota.
 	renewals *renewals // Nil unless some use is restored and has no quota.
 
+	long *allowance // Nil unless its account has a short horizon.
+
 	yielding *yielding // Nil unless the link has lately lacked room.
 
 	Of            *Share    // This is the link's own share, which may be this one.

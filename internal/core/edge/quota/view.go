@@ -29,10 +29,10 @@ func (q *Accounts) Describe(v *view.Edge) {
 		v.EndingFences = v.EndingFences || q.ending(a) != nil
 		shown := view.Account{
 			Steward: a.Group.Steward, Leader: a.Leader, CheckedIn: a.checkedIn, CutOff: a.end.Silent(q.clock.Mono()),
-			Epoch: a.epoch, Horizon: a.horizon, Fenced: len(a.fences.list) > 0,
+			Epoch: a.epoch, Horizon: a.horizon, Soon: a.soon.at, Fenced: len(a.fences.list) > 0,
 		}
 		for _, s := range a.shares {
-			line := view.Share{Link: s.Link, Quota: s.quota(), Used: s.used, Excused: s.excused, Fenced: s.fenced(), Full: s.Full(), Down: s.Down}
+			line := view.Share{Link: s.Link, Quota: s.quota(), Used: s.used, Excused: s.excused, Fenced: s.fenced(), Full: s.Full(), Down: s.Down, LongSlack: q.longSlack(s)}
 			if s.Of != s {
 				shown.Limits = append(shown.Limits, line)
 				continue
