@@ -116,12 +116,15 @@ func newTrial(seed uint64, trace io.Writer) *trial {
 	if t.drawsOutages(seed) {
 		t.features |= outages
 	}
+	if t.drawsShortTTL(seed) {
+		t.features |= shortTTL
+	}
 	t.trusting = pick(t.rand, 0, 0, 0.5, 1, 1)
 	version := plan.SupportedFeatures
 	if t.uses(mixedReleases) {
 		version = olderRelease
 	}
-	t.Cluster = rig.NewAt(version, t.drawTopology(), world.Config{
+	t.Cluster = rig.NewAt(version, t.drawTopology(version), world.Config{
 		Seed:       seed,
 		Sync:       world.Span{Min: 200 * time.Microsecond, Max: t.millis(1, 1, 5, 40)},
 		BackupSync: world.Span{Min: time.Millisecond, Max: t.millis(50, 1000)},

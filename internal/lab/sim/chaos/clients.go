@@ -157,6 +157,9 @@ func (t *trial) drawRate() unit.Kbps {
 
 func (t *trial) drawTTL() time.Duration {
 	longest := t.Plan().MaxTTL
+	if short := t.Plan().ShortTTL; short > 0 && t.chance(0.5) {
+		longest = short
+	}
 	return pick(t.rand, longest, t.between(50*time.Millisecond, longest))
 }
 

@@ -24,6 +24,7 @@ const (
 	squeezes        = "links lowered under sessions"
 	rankedBreaks    = "breaks of two edges with different classes"
 	unrenewedBreaks = "breaks that restored what nobody renews"
+	darkened        = "dark edges whose room was demanded"
 	movedInTurn     = "edges moved in turn"
 	fastAlike       = "clocks that ran fast alike"
 	vigils          = "edges left alone for many minutes"
@@ -46,39 +47,40 @@ const (
 func (t *trial) tally() {
 	seen := t.Check.Counts
 	maps.Copy(t.counts, Counts{
-		"steps":                       t.Steps,
-		"simulated seconds":           uint64(t.Now() / time.Second),
-		"admits":                      seen.Admits,
-		"rejects":                     seen.Rejects,
-		"repeats":                     seen.Repeats,
-		"releases":                    seen.Releases,
-		"extends":                     seen.Extends,
-		"modifies":                    seen.Modifies,
-		"reads":                       seen.Reads,
-		"answers in doubt":            seen.Doubts,
-		"transfers":                   seen.Transfers,
-		"reclaims":                    seen.Reclaims,
-		"fences":                      seen.Fences,
-		"drains":                      seen.Drains,
-		"seeds with steward machines": count(t.Plan().HasStewardMachines()),
-		"upgrades finished":           count(t.Plan().Features > t.first.Features),
-		"plans adopted":               uint64(t.Plan().Version - 1),
-		"messages lost":               t.Net.Lost,
-		"messages repeated":           t.Net.Repeated,
-		"messages delayed":            t.Net.Delayed,
-		"breaks":                      seen.Breaks,
-		"ids changed in a lost tail":  seen.Undone,
-		tailCalls:                     seen.TailCalls,
-		"confirmations after a break": seen.Fits,
-		"admits into a flowing group": seen.Joins,
-		"admits at a later option":    seen.Fallbacks,
-		"answers after a wait":        seen.Waits,
-		"moves to other links":        seen.Moves,
-		"events read":                 seen.Events,
-		"reservations restored":       seen.Restored,
-		"restored and kept":           seen.Kept,
+		"steps":                        t.Steps,
+		"simulated seconds":            uint64(t.Now() / time.Second),
+		"admits":                       seen.Admits,
+		"rejects":                      seen.Rejects,
+		"repeats":                      seen.Repeats,
+		"releases":                     seen.Releases,
+		"extends":                      seen.Extends,
+		"modifies":                     seen.Modifies,
+		"reads":                        seen.Reads,
+		"answers in doubt":             seen.Doubts,
+		"transfers":                    seen.Transfers,
+		"reclaims":                     seen.Reclaims,
+		"reclaims at a short deadline": seen.Shrinks,
+		"fences":                       seen.Fences,
+		"drains":                       seen.Drains,
+		"seeds with steward machines":  count(t.Plan().HasStewardMachines()),
+		"upgrades finished":            count(t.Plan().Features > t.first.Features),
+		"plans adopted":                uint64(t.Plan().Version - 1),
+		"messages lost":                t.Net.Lost,
+		"messages repeated":            t.Net.Repeated,
+		"messages delayed":             t.Net.Delayed,
+		"breaks":                       seen.Breaks,
+		"ids changed in a lost tail":   seen.Undone,
+		tailCalls:                      seen.TailCalls,
+		"confirmations after a break":  seen.Fits,
+		"admits into a flowing group":  seen.Joins,
+		"admits at a later option":     seen.Fallbacks,
+		"answers after a wait":         seen.Waits,
+		"moves to other links":         seen.Moves,
+		"events read":                  seen.Events,
+		"reservations restored":        seen.Restored,
+		"restored and kept":            seen.Kept,
 	})
-	for _, name := range []string{faultPrefix + outageOrdered, replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, fastAlike, squeezes, rankedBreaks, unrenewedBreaks, volumesKept, thinPages, vigils, tailsOutlived, darkMinorities, replacedAlone, wholeCopies, handedOn, outdated, rolledBack} {
+	for _, name := range []string{faultPrefix + outageOrdered, replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, fastAlike, squeezes, rankedBreaks, unrenewedBreaks, darkened, volumesKept, thinPages, vigils, tailsOutlived, darkMinorities, replacedAlone, wholeCopies, handedOn, outdated, rolledBack} {
 		t.counts[name] += 0
 	}
 	for _, verdict := range []view.Verdict{view.Resumed, view.ClosedLog, view.BoundDisk, view.Broke} {

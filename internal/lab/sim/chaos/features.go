@@ -29,7 +29,8 @@ const (
 	tenants
 	batches
 	mixedReleases
-	outages // See drawsOutages.
+	outages  // See drawsOutages.
+	shortTTL // See drawsShortTTL.
 )
 
 func (t *trial) drawFeatures() (f features) {

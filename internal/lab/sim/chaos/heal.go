@@ -99,9 +99,11 @@ func (t *trial) heal() {
 		}
 		return ""
 	})
-	const squeezes, comebacks, fastClocks = 0.15, 0.15, 0.25 // Each is a share of the trials that the one before has left.
+	const darkEdges, squeezes, comebacks, fastClocks = 0.3, 0.15, 0.15, 0.25 // Each is a share of the trials that the one before has left.
 	switch {
 	case t.longTerms():
+	case t.uses(shortTTL) && t.chance(darkEdges):
+		t.darken()
 	case t.chance(squeezes):
 		t.squeeze()
 	case t.chance(comebacks):

@@ -5,13 +5,14 @@ import (
 	"slices"
 	"testing"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
 )
 
 func TestOnlyWhatHappensWithinOneHorizonHasMet(t *testing.T) {
 	trial := &trial{rand: rand.New(rand.NewPCG(1, 1))}
-	trial.Cluster = rig.New(trial.drawTopology(), world.Config{})
+	trial.Cluster = rig.New(trial.drawTopology(plan.SupportedFeatures), world.Config{})
 	reach := trial.Plan().MaxTTL + trial.Plan().Lease
 	for _, k := range []kind{ttlLowered, refounded, partitioned} {
 		trial.saw(k)

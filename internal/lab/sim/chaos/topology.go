@@ -15,7 +15,7 @@ import (
 const maxMachines = 14
 
 // drawTopology makes a small network whose few links are soon full.
-func (t *trial) drawTopology() *topology.Topology {
+func (t *trial) drawTopology(features plan.Features) *topology.Topology {
 	r := t.rand
 	net := &topology.Topology{MaxTTL: t.drawTerm(), Lease: t.drawTerm(), Wait: t.millis(0, 0, 0, 20, 200), Classes: t.drawClasses()}
 	if !t.uses(mixedReleases) && t.chance(0.3) {
@@ -32,6 +32,7 @@ func (t *trial) drawTopology() *topology.Topology {
 	if t.oneEdge() && t.chance(0.7) { // Some edges are then no steward's members, and a reservation outlasts the refounding.
 		edges, net.MaxTTL = 6+r.IntN(3), t.millis(5000, 5000, 10_000)
 	}
+	t.drawShortTTL(net, features)
 	for range edges {
 		t.addEdge(net, fmt.Sprint("r", r.IntN(regions)))
 	}
@@ -200,6 +201,7 @@ func (t *trial) edit(net *topology.Topology) {
 
 func (t *trial) changeTerms(net *topology.Topology) {
 	net.MaxTTL, net.Lease = t.drawTerm(), t.drawTerm()
+	t.drawShortTTL(net, t.Plan().FeatureVersion())
 }
 
 // changeLimits adds, moves or removes the limit of the last class.

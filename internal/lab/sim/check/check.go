@@ -35,6 +35,7 @@ type Counts struct {
 	Transfers, Reclaims, Fences, Drains, Breaks                          uint64
 	Joins, Fallbacks, Waits, Moves, Events                               uint64
 
+	Shrinks   uint64 // accounts of which a short deadline left only the long allowances
 	Restored  uint64 // reservations that a break had to keep
 	Undone    uint64 // ids with an answered change in a tail
 	Kept      uint64 // restored reservations that outlived their fence on an operator's word

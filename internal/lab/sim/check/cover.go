@@ -39,6 +39,9 @@ type hand struct {
 	process *process
 	slack   load
 	horizon unit.Time // whatever the slack can buy has expired by then
+
+	soon      unit.Time // If it is not zero, only the long slack can buy anything that outlasts it.
+	longSlack load
 }
 
 // books is one resource as the latest committed ledger has it.
@@ -84,7 +87,16 @@ func (c *Checker) book(v *view.Steward) {
 }
 
 func booksOf(resource *view.Link) books {
-	return books{id: resource.Link, charges: resource.Holders, fresh: true}
+	b := books{id: resource.Link, charges: resource.Holders, fresh: true}
+	for i, h := range resource.Holders { // What a short deadline will free is a charge of its own.
+		if h.Brief > 0 {
+			brief := h
+			brief.Quota, brief.Horizon = h.Brief, h.Soon
+			b.charges = append(slices.Clone(b.charges), brief)
+			b.charges[i].Quota -= h.Brief
+		}
+	}
+	return b
 }
 
 // Dormant notes the process that a machine would run if it were started now. That could spend what the
@@ -129,7 +141,7 @@ func (c *Checker) readSlack(p *process) {
 		for _, share := range account.Links {
 			l := c.links[share.Link]
 			s := l.stake(p.edge.id)
-			s.hands = append(s.hands, hand{p, p.slackByClass(account, share), account.Horizon})
+			s.hands = append(s.hands, hand{p, p.slackByClass(account, share, anySlack), account.Horizon, account.Soon, p.slackByClass(account, share, longSlack)})
 			s.reach, s.changed, l.changed = max(s.reach, account.Horizon), true, true
 		}
 		for _, share := range account.Limits {
@@ -140,10 +152,15 @@ func (c *Checker) readSlack(p *process) {
 	}
 }
 
+func anySlack(s view.Share) unit.Kbps { return max(s.Quota-s.Used+s.Excused, 0) }
+
+// longSlack may be more than the slack, since a short reservation can be renewed into a long one.
+func longSlack(s view.Share) unit.Kbps { return s.LongSlack }
+
 // slackByClass is what a process could admit on a link, given its shares of the link's class limits.
-func (p *process) slackByClass(account *view.Account, share view.Share) (slack load) {
+func (p *process) slackByClass(account *view.Account, share view.Share, slackOf func(view.Share) unit.Kbps) (slack load) {
 	for class := range slack {
-		slack[class] = max(share.Quota-share.Used+share.Excused, 0)
+		slack[class] = slackOf(share)
 	}
 	if p.readPlan().Links[share.Link].Capacity == 0 {
 		return load{slack[0]} // A removed link has no limits, and admits no class.
@@ -151,7 +168,7 @@ func (p *process) slackByClass(account *view.Account, share view.Share) (slack l
 	for _, part := range account.Limits {
 		if limit := p.readPlan().Limit(part.Link); limit != nil && limit.Link == share.Link {
 			for class := limit.Class; class < len(slack); class++ {
-				slack[class] = min(slack[class], max(part.Quota-part.Used+part.Excused, 0))
+				slack[class] = min(slack[class], slackOf(part))
 			}
 		}
 	}
@@ -161,8 +178,12 @@ func (p *process) slackByClass(account *view.Account, share view.Share) (slack l
 // inHand is the slack that could buy something which outlasts a time.
 func (s *stake) inHand(after unit.Time) (slack load) {
 	for i := range s.hands {
-		if s.hands[i].horizon > after {
-			slack.add(s.hands[i].slack, 1)
+		switch h := &s.hands[i]; {
+		case h.horizon <= after:
+		case h.soon != 0 && h.soon <= after:
+			slack.add(h.longSlack, 1)
+		default:
+			slack.add(h.slack, 1)
 		}
 	}
 	return slack

@@ -94,7 +94,7 @@ func digest(v *view.Steward) uint64 {
 		mix(int64(l.Link), int64(l.Capacity), int64(l.Quota), int64(l.Fenced), int64(l.Pool))
 		for _, h := range l.Holders {
 			if h.Quota != 0 {
-				mix(int64(h.Node), int64(h.Quota), int64(h.Horizon))
+				mix(int64(h.Node), int64(h.Quota), int64(h.Horizon), int64(h.Brief), int64(h.Soon))
 			}
 		}
 	}
@@ -130,7 +130,11 @@ func (c *Checker) compare(old, v *view.Steward) {
 		switch {
 		case now.Epoch == was.Epoch && now.Horizon < was.Horizon:
 			c.Fail(EarlyReclaim, "s%d lowered the horizon of n%d to %v before it may", v.Steward, now.Node, was.Horizon.Sub(now.Horizon))
+		case now.Epoch == was.Epoch && now.Soon != 0 && now.Soon < was.Soon:
+			c.Fail(EarlyReclaim, "s%d brought the short horizon of n%d forward by %v", v.Steward, now.Node, was.Soon.Sub(now.Soon))
 		case now.Epoch == was.Epoch || was.Quota == 0:
+		case was.Soon != 0 && c.world.Time() >= was.Soon && now.Heard.Incarnation == was.Heard.Incarnation: // The edge's cover shows whether too much has gone.
+			c.Counts.Shrinks++
 		case now.Fenced:
 			c.Counts.Fences++
 			c.checkFence(v.Steward, c.edge(now.Node))
