@@ -142,7 +142,7 @@ func runEnd() (r record) {
 	}
 	t, n := must(peer.New(peer.Config{Identity: identity, Plan: p, Log: log})), new(node)
 	t.Start(must(net.Listen("tcp", address[*end])), n)
-	send, sweep := func(m *wire.Ship) { t.Send(1, m) }, t.Sweep
+	send, sweep := func(m *wire.Ship) { t.Send(1, m) }, t.SweepAll
 	switch *way {
 	case "datagram":
 		g := newDatagrams(t, n)

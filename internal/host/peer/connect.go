@@ -169,6 +169,7 @@ func (t *Transport) handshake(raw net.Conn, v *visitor, config *tls.Config, slic
 	paced.slicer, paced.visitor = nil, nil
 	if slices.Contains(config.NextProtos, asLane) {
 		paced.spool = socket.NewSpool(quiet)
+		_ = quiet.Control(func(fd uintptr) { resendSoon(int(fd)) })
 	}
 	return &conn{tls: secure, socket: quiet, spool: paced.spool, isLane: slices.Contains(paced.offered, asLane), dialled: dialled, in: newInbox(secure)}, nil
 }

@@ -14,3 +14,5 @@ func setSocketOptions(fd int, dead time.Duration) {
 
 // sendStateOf need not look, since this kernel's limit counts only while it retransmits.
 func sendStateOf(int) sendState { return allSent }
+
+func resendSoon(int) {}

@@ -22,3 +22,9 @@ func sendStateOf(fd int) sendState {
 	}
 	return allSent
 }
+
+// resendSoon matters when a packet is lost again as it is resent, and all behind it waits for a timeout. That is at least
+// 200 ms, which allows for acknowledgements that are delayed. Those of a lane come with each sweep. It takes Linux 6.15.
+func resendSoon(fd int) {
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int((2 * sweepEvery).Microseconds()))
+}

@@ -26,6 +26,9 @@ const (
 	// nothing costs about a fifth as much as a shipment that wakes the node, and has a sync to itself.
 	hushGap = 5 * sweepEvery
 
+	// Syncs that follow each other closely share a sweep, and so its reads and acknowledgements.
+	sweepGap = time.Millisecond
+
 	// So many bytes wake the node all the same, and a sweep takes about as many from each lane.
 	sweepBytes = 16 << 10
 )
@@ -44,8 +47,9 @@ type incoming struct {
 	due   chan struct{}
 	alarm *socket.Alarm
 
-	mu    sync.Mutex
-	lanes []*inLane // The oldest is first.
+	mu      sync.Mutex
+	lanes   []*inLane // The oldest is first.
+	sweptAt time.Time
 }
 
 type inLane struct {
@@ -91,8 +95,19 @@ func (lane *inLane) hush(hushed bool) {
 	}
 }
 
-// Sweep hands on the shipments that have come, up to a few dozen KiB. It never waits for the network.
-func (t *Transport) Sweep(to Receiver) { t.incoming.sweep(to, sweepBytes, false) }
+// Sweep is for a node that is about to sync. It hands on the shipments that have come, up to a few dozen KiB,
+// unless that has only just been done. It never waits for the network.
+func (t *Transport) Sweep(to Receiver) {
+	if !t.incoming.justSwept() {
+		t.incoming.sweep(to, sweepBytes, false)
+	}
+}
+
+func (in *incoming) justSwept() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return time.Since(in.sweptAt) < sweepGap
+}
 
 // SweepAll hands on all that have come.
 func (t *Transport) SweepAll(to Receiver) { t.incoming.sweep(to, math.MaxInt, false) }
@@ -104,6 +119,7 @@ func (in *incoming) sweep(to Receiver, bytes int, toEnd bool) {
 		return
 	}
 	now, hushed := time.Now(), false
+	in.sweptAt = now
 	in.lanes = slices.DeleteFunc(in.lanes, func(lane *inLane) bool {
 		lane.conn.socket.Allow(bytes, toEnd)
 		heard, err := lane.link.readFrom(lane.conn, to)
