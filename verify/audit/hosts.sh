@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Audits nine edges, each with a network namespace and a small ext4 disk of its own, through power
+# Audits nine edges, each with a network namespace and a small disk of its own, ext4 or XFS by turns, through power
 # losses, partitions, packet loss, and full and stalled disks. Needs Linux, root, iproute2, nftables
 # and xfsprogs. It runs in private namespaces with no route out, and takes about four minutes.
 set -euo pipefail
@@ -87,7 +87,7 @@ for i in "${!edges[@]}"; do
 	ip -n "$e" link set eth0 up
 	ip -n "$e" link set lo up
 	ip netns exec "$e" nft 'add table inet faults; add chain inet faults in { type filter hook input priority 0; }'
-	mkfs.ext4 -q "$e.img" 256M >/dev/null
+	if ((i % 2)); then truncate -s 300M "$e.img" && mkfs.xfs -q "$e.img"; else mkfs.ext4 -q "$e.img" 256M >/dev/null; fi
 	disk[$e]=$(losetup --find --show "$e.img")
 	mkdir "$e" "marks/$e"
 	mount "${disk[$e]}" "$e"
@@ -100,6 +100,7 @@ sleep 3
 "$audit" load prod/client.json record --hosts "$hosts" --trust-disk all --for 7m --skew 5ms &
 pid[load]=$!
 sleep 1
+for e in "${edges[@]}"; do [ -f "$e/node/data/log/journal/ring" ] || { echo "$e has no journal" >&2; exit 1; }; done
 
 # Logs reuse their files once they have grown, so only a young one is sure to run out of room.
 fault degrade full-disk north-1 "fill north-1" "sleep 12; power_loss north-1 0.2 4" "unfill north-1" 6

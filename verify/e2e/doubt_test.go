@@ -15,6 +15,7 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/host/bootmark"
 	"headroom/internal/host/nodedir"
+	"headroom/internal/host/wal"
 	"headroom/internal/host/pki"
 	"headroom/internal/host/tether"
 	"headroom/internal/lab/workload"
@@ -97,13 +98,14 @@ func (s *site) pressNorth() {
 	s.nothingDenied()
 }
 
-// logFiles reads the files of an edge's own log.
-func (s *site) logFiles(edge string) map[string][]byte {
-	paths, err := filepath.Glob(filepath.Join(nodedir.LogDir(s.folderOf(edge)), "edge-0", "*"))
-	check(s.t, errors.Join(err, unless(len(paths) > 0, "found no log of %s", edge)))
+// logFiles has the journal's writes put into the files of the edge's own log in a folder, and reads those by their names.
+func (s *site) logFiles(folder string) map[string][]byte {
+	check(s.t, wal.Checkpoint(nodedir.LogDir(folder)))
+	paths, err := filepath.Glob(filepath.Join(nodedir.LogDir(folder), "edge-0", "*"))
+	check(s.t, errors.Join(err, unless(len(paths) > 0, "found no log in %s", folder)))
 	files := map[string][]byte{}
 	for _, path := range paths {
-		files[path], err = os.ReadFile(path)
+		files[filepath.Base(path)], err = os.ReadFile(path)
 		check(s.t, err)
 	}
 	return files
@@ -115,14 +117,14 @@ func TestALogWhoseTailReadsBackAsZeros(t *testing.T) {
 		s.awaitSlack()
 		s.awaitBackups(victim)
 		s.do(workload.Cut, victim)
-		before := s.logFiles(victim)
+		before := s.logFiles(s.snapshot(victim).copy)
 		s.admit(victim, 3)
 		s.press(victim)
 		s.do(end, victim)
 		// Only what no other node has heard of is lost, so the log looks merely shorter.
-		for path, data := range s.logFiles(victim) {
-			clear(data[len(bytes.TrimRight(before[path], "\x00")):])
-			check(s.t, os.WriteFile(path, data, 0o600))
+		for name, data := range s.logFiles(s.folderOf(victim)) {
+			clear(data[len(bytes.TrimRight(before[name], "\x00")):])
+			check(s.t, os.WriteFile(filepath.Join(nodedir.LogDir(s.folderOf(victim)), "edge-0", name), data, 0o600))
 		}
 		s.do(workload.Heal, victim)
 		s.restart(victim)

@@ -17,6 +17,7 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/unit"
 	"headroom/internal/host/nodedir"
+	"headroom/internal/host/wal"
 	"headroom/internal/host/pki"
 	"headroom/internal/lab/bench"
 	"headroom/internal/lab/judge"
@@ -174,6 +175,9 @@ func TestCorruptionInMidLog(t *testing.T) {
 	tr := newTrial(t, "steady", 5*time.Second)
 	tr.at(2, tr.names[0], workload.Kill, workload.Wipe, workload.Restart)
 	tr.instead[workload.Wipe] = func(edge string) error {
+		if err := wal.Checkpoint(nodedir.LogDir(tr.folderOf(edge))); err != nil { // Otherwise the journal would mend the damage.
+			return err
+		}
 		// One bit in the middle of what each file of the edge's own log holds. Its last eighth is for slots.
 		paths, err := filepath.Glob(filepath.Join(nodedir.DataDir(tr.folderOf(edge)), "log", "edge-0", "*"))
 		for _, path := range paths {

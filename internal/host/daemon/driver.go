@@ -128,6 +128,7 @@ func (d *driver) setPlan(p *plan.Plan) {
 }
 
 func (d *driver) unlock() {
+	d.store.Commit()
 	d.timings.Turn(time.Since(d.began))
 	d.mu.Unlock()
 }
@@ -177,13 +178,19 @@ func (d *driver) wake() {
 const unset unit.Mono = -1
 
 func (d *driver) saved(log disk.LogID, frames int) {
+	d.committed([]wal.Saved{{Log: log, Frames: frames}})
+}
+
+func (d *driver) committed(logs []wal.Saved) {
 	defer exitOnPanic()
 	d.begin()
-	if log.Kind == disk.Edge {
-		d.yielder.unsaved -= frames
-		d.transport.Foreground().End()
+	for _, saved := range logs {
+		if saved.Log.Kind == disk.Edge {
+			d.yielder.unsaved -= saved.Frames
+			d.transport.Foreground().End()
+		}
+		d.node.Saved(saved.Log, saved.Frames)
 	}
-	d.node.Saved(log, frames)
 	d.endInput()
 }
 

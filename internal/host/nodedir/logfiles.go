@@ -27,7 +27,7 @@ func identifyLogs(dir string) (logFiles, error) {
 	for _, path := range paths {
 		switch f, err := identifyLogFile(filepath.Join(dir, path)); {
 		case err == nil:
-			if redone && wal.IsSegment(path) { // It got its name by a rename.
+			if redone && (wal.IsSegment(path) || path == wal.JournalPath) { // It got its name by a rename.
 				f.Changed = 0
 			}
 			files[path] = f
@@ -80,6 +80,13 @@ func identifyLogFile(path string) (fileIdentity, error) {
 // replacedIn reports whether another file has taken the name of one of these.
 func (l logFiles) replacedIn(now logFiles) bool {
 	return l.any(now, func(was, is fileIdentity) bool { return !is.sameFile(was) })
+}
+
+// journalGoneFrom reports whether there was a journal, and is none now.
+func (l logFiles) journalGoneFrom(now logFiles) bool {
+	_, was := l[wal.JournalPath]
+	_, is := now[wal.JournalPath]
+	return was && !is
 }
 
 // after keeps the Changed of the files that have since been written to. With lazytime, a power loss can bring it back.

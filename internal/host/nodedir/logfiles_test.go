@@ -45,6 +45,14 @@ func TestANewFolderThatIsCopiedOverLogsDoesNotVouchForThem(t *testing.T) {
 	s.binds("logs under a new folder's stamp", disk.Foreign)
 }
 
+func TestAJournalThatIsRemovedAfterACrashIsNoticed(t *testing.T) {
+	s := crashedSite(t)
+	check(save(s.path("log/journal"), file{"ring", private, []byte("commits")}))
+	s.binds("a new journal", disk.Own)
+	check(os.RemoveAll(s.path("log/journal")))
+	s.binds("logs without their journal", disk.Touched)
+}
+
 func TestAReceiptThatWasRestoredInPlaceIsNoticed(t *testing.T) {
 	s := crashedSite(t)
 	check(save(s.path("log/edge-0"), file{"synced", private, nil}))

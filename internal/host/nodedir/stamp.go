@@ -98,6 +98,8 @@ func (d *Data) checkStamp() error {
 		return err
 	case found.Logs.replacedIn(logs):
 		d.find(disk.Touched, "some files of the logs are copies")
+	case !found.Stopped && found.Logs.journalGoneFrom(logs):
+		d.find(disk.Touched, "the logs' journal was removed after an unclean stop")
 	case !found.Stopped && (differ(anchor.Changed, found.Anchor.Changed) || found.touchedIn(logs, file.Changed)):
 		d.find(disk.Touched, "the data folder was written over, or its owner or mode was changed, after an unclean stop")
 	}

@@ -35,6 +35,10 @@ type rig struct {
 	serial int
 	lost   bool        // Damaged has been reported, and must be until a frame is saved
 	twice  func() bool // It says whether the next frame is written twice. Nil means never.
+
+	ring    int // The lanes of its journal have so many blocks. Zero means that it has none.
+	journal *journal
+	wavers  bool // Some processes do not use it.
 }
 
 func newRig(t *testing.T, seed uint64) *rig {
@@ -56,7 +60,9 @@ func (r *rig) failf(format string, args ...any) {
 }
 
 func (r *rig) load() (c disk.Contents, err error) {
-	if _, err = listLogs(r.fs, "logs"); err == nil {
+	if _, err = listLogs(r.fs, "logs"); err == nil && r.ring > 0 {
+		return r.loadWithJournal()
+	} else if err == nil {
 		r.w, c, err = openLog(r.fs, testLog, false, quiet)
 	}
 	return c, err
@@ -109,6 +115,9 @@ func (r *rig) turn() (more bool, err error) {
 		r.saved += n
 	}
 	r.w.seal()
+	if r.journal != nil && r.rand.IntN(4) == 0 {
+		err = errors.Join(err, r.journal.checkpoint())
+	}
 	changed, tendErr := r.w.pool.tend(func() {})
 	return changed || n > 0, errors.Join(err, tendErr)
 }
@@ -167,7 +176,9 @@ func faultAt(first, failures, life int) func(int, string) error {
 	}
 }
 
-func TestFaultAtEachOperation(t *testing.T) {
+func TestFaultAtEachOperation(t *testing.T) { faultAtEachOperation(t, newMixedRig) }
+
+func faultAtEachOperation(t *testing.T, newRig func(*testing.T, uint64) *rig) {
 	const batches, forever = 12, 1 << 30
 	faults := map[string]struct{ failures, life int }{
 		"crash":                  {0, 0},
@@ -180,11 +191,11 @@ func TestFaultAtEachOperation(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(4) {
-				dry := newMixedRig(t, seed)
+				dry := newRig(t, seed)
 				first := dry.fs.ops + 1
 				dry.work(batches)
 				for op := first; op <= dry.fs.ops; op++ {
-					r := newMixedRig(t, seed)
+					r := newRig(t, seed)
 					r.story += fmt.Sprint(", operation ", op)
 					r.fs.rand = rand.New(rand.NewPCG(seed, uint64(op)))
 					r.fs.fault = faultAt(op, f.failures, f.life)
@@ -228,10 +239,12 @@ func (r *rig) useEverySpare() {
 	}
 }
 
-func TestFaultsOnTopOfFaults(t *testing.T) {
+func TestFaultsOnTopOfFaults(t *testing.T) { faultsOnTopOfFaults(t, newMixedRig) }
+
+func faultsOnTopOfFaults(t *testing.T, newRig func(*testing.T, uint64) *rig) {
 	t.Parallel()
 	for seed := range uint64(120) {
-		r := newMixedRig(t, seed)
+		r := newRig(t, seed)
 		for range 25 {
 			end := r.fs.ops + r.rand.IntN(60)
 			r.fs.fault = func(op int, name string) error {

@@ -41,7 +41,7 @@ func TestPassingFailuresDoNotGrowALog(t *testing.T) {
 func TestAClockThatGoesBackHoldsUpNoSync(t *testing.T) {
 	r := newRig(t, 1)
 	r.saveSmall(1)
-	k := newWorker(edgeLog, r.w, Config{Log: quiet, Saved: func(_ disk.LogID, n int) { r.saved += n }})
+	k := newWorker(edgeLog, r.w, newCommitter(nil, Config{Log: quiet, Saved: func(_ disk.LogID, n int) { r.saved += n }}))
 	for _, year := range []int{2200, 2030} {
 		r.give(100, false, false)
 		if k.step(time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)); r.saved != len(r.given) {

@@ -28,9 +28,10 @@ type fileSystem interface {
 type file interface {
 	io.Closer
 	Put(s span) error
-	Save(first, second span) error // Put of each, which may be empty, and then a sync of the whole file.
-	WriteOut()                     // It starts what Save would write, and promises nothing.
-	Dirty() bool                   // Some of the file is known to be in the page cache alone.
+	Save(first, second span) error     // Put of each, which may be empty, and then a sync of the whole file.
+	SaveEach(first, second span) error // Save of the first, and then of the second.
+	WriteOut()                         // It starts what Save would write, and promises nothing.
+	Dirty() bool                       // Some of the file is known to be in the page cache alone.
 }
 
 // span is some bytes, and their place in a file.

@@ -14,6 +14,13 @@ func (f osFile) Save(first, second span) error {
 	return f.Sync()
 }
 
+func (f osFile) SaveEach(first, second span) error {
+	if err := f.Save(first, span{}); err != nil {
+		return err
+	}
+	return f.Save(second, span{})
+}
+
 // WriteOut does nothing. macOS has only a sync, which would take an error that the next Save must report.
 func (osFile) WriteOut() {}
 

@@ -34,6 +34,8 @@ type history struct {
 	run     uint32               // This is the newest run.
 	synced  pieceName            // That run called everything up to this piece synced.
 
+	receipted uint64 // The receipt calls the chain synced up to this number.
+
 	restored map[*segment][]span // These came from slots, and may be nowhere else on the disk.
 }
 

@@ -35,6 +35,7 @@ type inode struct {
 
 	cache, disk []byte
 	dirty       map[int]bool // by sector
+	refuses     bool         // Every write fails.
 
 	entries, durable map[string]*inode // nil in a file
 	changes          []func(map[string]*inode)
@@ -203,6 +204,9 @@ func (n *inode) Close() error { return nil }
 func (n *inode) Put(s span) error {
 	b, at := s.data, s.offset
 	return n.fs.do("write", func(failing bool) error {
+		if n.refuses {
+			return syscall.EIO
+		}
 		if n.fs.onPut != nil {
 			n.fs.onPut(n, s)
 		}
@@ -239,6 +243,13 @@ func (n *inode) Save(first, second span) error {
 		n.writeBack(!failing)
 		return nil
 	})
+}
+
+func (n *inode) SaveEach(first, second span) error {
+	if err := n.Save(first, span{}); err != nil {
+		return err
+	}
+	return n.Save(second, span{})
 }
 
 // WriteOut may do nothing, and losePower already keeps any part of what is unsynced.

@@ -131,7 +131,7 @@ func endOfFrames(pieces []placed) (end int) {
 // used again, or from a write that failed, so a piece never replaces a later one.
 func (s *segment) restore(content []byte) (restored []span, turn int) {
 	var newest placed
-	for slot := range 2 {
+	for _, slot := range s.newerSlotFirst(content) {
 		repeated := s.readSlot(content, slot)
 		present := piecesUnder(span{content[repeated.offset:repeated.end()], repeated.offset}, content, s.marker)
 		pieces := piecesUnder(repeated, content, s.marker)
@@ -159,6 +159,23 @@ func (s *segment) restore(content []byte) (restored []span, turn int) {
 		copy(part.data, content[part.offset:])
 	}
 	return restored, turn
+}
+
+// newerSlotFirst orders the slots. A piece whose last block is ruined is sound again only once the newer has been put back, and
+// until then nothing would keep the older's seal from replacing its head.
+func (s *segment) newerSlotFirst(content []byte) [2]int {
+	var newest [2]placed
+	for slot := range newest {
+		for _, p := range piecesUnder(s.readSlot(content, slot), content, s.marker) {
+			if p.compare(newest[slot]) > 0 {
+				newest[slot] = p
+			}
+		}
+	}
+	if newest[1].compare(newest[0]) > 0 {
+		return [2]int{1, 0}
+	}
+	return [2]int{0, 1}
 }
 
 // setMirrored makes the next frames be written twice, or once. All before them must be synced.

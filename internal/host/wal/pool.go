@@ -94,6 +94,12 @@ func (p *pool) take(pieces int, erasing bool) []*segment {
 	return nil
 }
 
+func (p *pool) hasSpare() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.spares) > 0
+}
+
 // satisfy notes that the writer waits no longer, although it may have taken nothing.
 func (p *pool) satisfy() {
 	p.mu.Lock()

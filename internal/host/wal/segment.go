@@ -62,45 +62,61 @@ func (s *segment) sync() error { return s.file.Save(span{}, span{}) }
 func (s *segment) close() { _ = s.file.Close() }
 
 // createSegment gives the file its name only once it is whole, so a bad header is always damage.
-func createSegment(fs fileSystem, path string, size int, rest func()) (*segment, error) {
+func createSegment(fs fileSystem, path string, size int, rest func()) (_ *segment, err error) {
+	s := &segment{path: path, size: size}
+	_, _ = rand.Read(s.marker[:]) // It never fails.
+	if s.file, err = createWhole(fs, path, func(f file) error { return s.fill(f, rest) }); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// createWhole makes a file that has its name only once fill has written and synced it.
+func createWhole(fs fileSystem, path string, fill func(file) error) (file, error) {
 	unfinished := path + unfinishedSuffix
 	f, err := fs.Create(unfinished)
 	if err != nil {
 		return nil, err
 	}
-	s := &segment{path: path, file: f, size: size}
-	_, _ = rand.Read(s.marker[:]) // It never fails.
-	if err = s.fill(rest); err == nil {
+	if err = fill(f); err == nil {
 		err = fs.Rename(unfinished, path)
 	}
 	if err == nil {
 		err = fs.SyncDir(filepath.Dir(path))
 	}
 	if err != nil {
-		s.close()
+		_ = f.Close() // It is given up.
 		return nil, errors.Join(err, fs.RemoveAll(unfinished), fs.RemoveAll(path))
 	}
-	return s, nil
+	return f, nil
 }
 
-func (s *segment) fill(rest func()) error {
-	if err := s.file.Put(span{data: segmentHeader(formatVersion, s.marker, s.size)}); err != nil {
+func (s *segment) fill(f file, rest func()) error {
+	if err := f.Put(span{data: segmentHeader(formatVersion, s.marker, s.size)}); err != nil {
 		return err
 	}
-	for at := 0; at < s.size; at += fillStep {
+	if err := fillWithZeros(f, segmentOverhead, s.size, rest); err != nil {
+		return err
+	}
+	blank := new(piece) // This seal says nothing, but gives the marker if the header's block is lost.
+	return f.Save(span{blank.appendTo(nil, s.marker), blockSize}, span{})
+}
+
+// fillWithZeros writes all of a file but its first few bytes, and calls rest between the steps.
+func fillWithZeros(f file, skip, size int, rest func()) error {
+	for at := 0; at < size; at += fillStep {
 		if at > 0 && at%fillBatch == 0 {
-			s.file.WriteOut()
+			f.WriteOut()
 		}
 		if at > 0 {
 			rest()
 		}
-		from := max(at, segmentOverhead)
-		if err := s.file.Put(span{zeros[:min(at+fillStep, s.size)-from], from}); err != nil {
+		from := max(at, skip)
+		if err := f.Put(span{zeros[:min(at+fillStep, size)-from], from}); err != nil {
 			return err
 		}
 	}
-	blank := new(piece) // This seal says nothing, but gives the marker if the header's block is lost.
-	return s.file.Save(span{blank.appendTo(nil, s.marker), blockSize}, span{})
+	return nil
 }
 
 func openSegment(r *reader, path string) (*segment, []byte, error) {

@@ -11,10 +11,19 @@ import (
 // copy, or a part of a disk that has not that much. A copy's part is twice the edge's, since a refill needs room for
 // two logs, and other nodes' disks are likely to be like this one. A log may also use what is set aside for nobody.
 
-// Layout is what the plan says of the copies on this disk.
+// Layout is what the plan says of this disk, and of the copies on it.
 type Layout struct {
 	Owners   []unit.NodeID // The node is to keep copies for these. Any other copy is a former one, and keeps no spares.
 	CopySize int
+
+	// Journal lets the logs share one, from now until Close. The caller then owes Commit and Config.Committed. Earlier releases
+	// know no journal, so it is for a node that cannot go back to one.
+	Journal bool
+
+	// TrustsSync leaves out the journal's second sync, which is there for a drive that drops the first. That takes about a third off
+	// the wait for an answer. It is off because few drives are known never to do so. Turn it on for one with power-loss
+	// protection. See journal/one-journal.md.
+	TrustsSync bool
 }
 
 // SetLayout has the logs share the disk by a new plan. It never waits for the disk, and drops no frame.
@@ -23,6 +32,10 @@ func (s *Store) SetLayout(l Layout) {
 	s.shared.layout = &l
 	s.shared.mu.Unlock()
 	s.shared.tell(nil)
+	s.committer.journal.trustsSync.Store(l.TrustsSync)
+	if l.Journal {
+		s.useJournal()
+	}
 }
 
 // A copy's room holds at least so many of its segments, since a trim frees only whole ones.

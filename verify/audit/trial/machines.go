@@ -2,7 +2,11 @@ package trial
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"os/exec"
@@ -13,8 +17,11 @@ import (
 
 func (c *cluster) folder(edge string) string { return filepath.Join(c.dir, "nodes", edge) }
 
-// zeroTail makes the last 4 KiB that a killed edge wrote to its own log read back as zeros.
+// zeroTail makes the last 4 KiB that a killed edge wrote to its own log read back as zeros, and so the last 4 KiB of its journal's records.
 func (c *cluster) zeroTail(edge string) error {
+	if err := zeroJournalsTail(filepath.Join(c.logs(edge), "journal", "ring")); err != nil {
+		return err
+	}
 	files, err := filepath.Glob(filepath.Join(c.logs(edge), "edge-*", "*.seg"))
 	if err != nil {
 		return err
@@ -31,6 +38,23 @@ func (c *cluster) zeroTail(edge string) error {
 		}
 	}
 	return fmt.Errorf("no log of its own in %s", c.logs(edge))
+}
+
+// zeroJournalsTail takes both copies of the last commits. Each block of 4 KiB has its records' length at 4, and its commit's number at 8.
+func zeroJournalsTail(file string) error {
+	content, err := os.ReadFile(file)
+	if errors.Is(err, fs.ErrNotExist) { // An earlier release has none.
+		return nil
+	} else if err != nil {
+		return err
+	}
+	commit := func(block []byte) uint64 { return binary.LittleEndian.Uint64(block[8:]) }
+	blocks := slices.SortedFunc(slices.Chunk(content, 4096), func(a, b []byte) int { return cmp.Compare(commit(b), commit(a)) })
+	for zeroed, last := 0, uint64(0); len(blocks) > 0 && commit(blocks[0]) > 1 && (zeroed < 2*4096 || commit(blocks[0]) == last); blocks = blocks[1:] {
+		zeroed, last = zeroed+int(binary.LittleEndian.Uint16(blocks[0][4:])), commit(blocks[0])
+		clear(blocks[0])
+	}
+	return os.WriteFile(file, content, 0o600)
 }
 
 // breakDisk makes every write of a running edge fail that lies past the first 4 KiB of a file.

@@ -1,0 +1,278 @@
+package wal
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+)
+
+// debt is what the journal has synced for one file, and the file may lack.
+type debt struct {
+	due     []span // The checkpoint that is under way has these, or an earlier one failed to write them.
+	fresh   []span // These came later.
+	twice   bool
+	failure error // It says why the last checkpoint could not pay.
+}
+
+// debts has them by their paths within the logs' folder.
+type debts struct {
+	mu    sync.Mutex
+	files map[string]*debt
+}
+
+func (d *debts) add(records []record) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, r := range records {
+		f := d.files[r.path]
+		if f == nil {
+			f = &debt{}
+			d.files[r.path] = f
+		}
+		f.twice = f.twice || r.twice
+		n := len(f.fresh)
+		switch {
+		case n > 0 && f.fresh[n-1].end() == r.offset:
+			f.fresh[n-1].data = append(f.fresh[n-1].data, r.data...)
+		case n > 0 && f.fresh[n-1].offset == r.offset && len(f.fresh[n-1].data) == len(r.data): // As a receipt does.
+			f.fresh[n-1].data = slices.Clone(r.data)
+		default:
+			f.fresh = append(f.fresh, span{slices.Clone(r.data), r.offset})
+		}
+	}
+}
+
+// withLeads appends the records of some entries. A lead is left out if the next checkpoint has it already.
+func (d *debts) withLeads(records []record, entries []entry) []record {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, e := range entries {
+		lead := record{e.path, span{e.lead, e.offset - len(e.lead)}, e.twice}
+		var last span
+		if f := d.files[e.path]; f != nil && len(f.fresh) > 0 {
+			last = f.fresh[len(f.fresh)-1]
+		}
+		if len(lead.data) > 0 && (last.offset > lead.offset || last.end() != lead.end()) {
+			records = append(records, lead)
+		}
+		records = append(records, e.record)
+	}
+	return records
+}
+
+// close makes all debts due.
+func (d *debts) close() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, f := range d.files {
+		f.due, f.fresh = append(f.due, f.fresh...), nil
+	}
+}
+
+func (d *debts) paths() []string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Sorted(maps.Keys(d.files))
+}
+
+// to returns a copy of what a file is owed.
+func (d *debts) to(path string) debt {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f := d.files[path]
+	if f == nil {
+		return debt{}
+	}
+	return debt{f.due, slices.Clone(f.fresh), f.twice, f.failure}
+}
+
+// failure says why a file is to get no more writes for now.
+func (d *debts) failure(path string) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if f := d.files[path]; f != nil {
+		return f.failure
+	}
+	return nil
+}
+
+// failing reports whether some file does not take its writes.
+func (d *debts) failing() bool {
+	return slices.ContainsFunc(d.paths(), func(path string) bool { return d.failure(path) != nil })
+}
+
+// note takes the result of paying what was due to a file.
+func (d *debts) note(path string, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f := d.files[path]
+	if f.failure = err; err == nil {
+		f.due = nil
+	}
+	if len(f.due)+len(f.fresh) == 0 {
+		delete(d.files, path)
+	}
+}
+
+// checkpoint pays the debts, and lets the journal use their blocks again once its next commit has said so. Commits go on meanwhile.
+// What a file does not take is committed once more, so a bad place in one log holds up no other.
+func (j *journal) checkpoint() error {
+	j.checkpointing.Lock()
+	defer j.checkpointing.Unlock()
+	j.appending.Lock()
+	begun := j.ring.now()
+	j.debts.close()
+	j.appending.Unlock()
+
+	unpaid := j.pay()
+
+	j.appending.Lock()
+	defer j.appending.Unlock()
+	var again []record
+	for _, path := range unpaid {
+		f := j.debts.to(path)
+		for _, s := range slices.Concat(f.due, f.fresh) {
+			again = append(again, record{path, s, f.twice})
+		}
+	}
+	if len(again) > 0 {
+		if err := j.append(again, 1); err != nil {
+			return errors.Join(err, j.debts.failure(unpaid[0]))
+		}
+	}
+	j.paid = begun
+	return nil
+}
+
+// announce has a commit say what the last checkpoint has done, unless one has.
+func (j *journal) announce() error {
+	j.appending.Lock()
+	defer j.appending.Unlock()
+	if j.ring.kept == j.paid {
+		return nil
+	}
+	return j.append(nil, 0)
+}
+
+// settle leaves a start nothing to replay but what a file does not take.
+func (j *journal) settle() error {
+	err := j.announce() // A checkpoint may need the room.
+	if err == nil {
+		err = j.checkpoint()
+	}
+	if err == nil {
+		err = j.announce()
+	}
+	return err
+}
+
+// pay writes and syncs what is due, and returns the files that failed. One that is gone was a spare, or its log will miss it.
+func (j *journal) pay() (unpaid []string) {
+	for _, path := range j.debts.paths() {
+		err := j.debts.to(path).pay(j.fs, filepath.Join(j.dir, path))
+		if errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
+		if j.debts.note(path, err); err != nil {
+			unpaid = append(unpaid, path)
+		}
+	}
+	return unpaid
+}
+
+// pay does it all twice for a log that asks for that, so that neither one lost write nor one dropped sync loses anything.
+func (d debt) pay(fsys fileSystem, path string) error {
+	if len(d.due) == 0 {
+		return nil
+	}
+	f, err := fsys.Open(path)
+	if err != nil {
+		return err
+	}
+	if err = saveInSteps(f, d.due); err == nil && d.twice {
+		err = saveInSteps(f, d.due)
+	}
+	return errors.Join(err, f.Close())
+}
+
+// saveInSteps syncs after each lazySyncBytes, since a commit may have to wait for a sync of the same disk.
+func saveInSteps(f file, spans []span) error {
+	unsynced := 0
+	for i, s := range spans {
+		for len(s.data) > 0 {
+			part := s.cut(s.offset, s.offset+lazySyncBytes-unsynced)
+			s, unsynced = s.cut(part.end(), s.end()), unsynced+len(part.data)
+			var err error
+			if unsynced == lazySyncBytes || len(s.data) == 0 && i == len(spans)-1 {
+				err, unsynced = f.Save(part, span{}), 0
+			} else {
+				err = f.Put(part)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// refusal says why a file is to get no more writes for now. Its writer then prefers another segment.
+func (j *journal) refusal(path string) error { return j.debts.failure(j.within(path)) }
+
+// paidUp shows the logs' files as they will be after the next checkpoint.
+type paidUp struct {
+	fileSystem
+	journal *journal
+}
+
+// read takes the debt first, since a checkpoint may pay and forget it while the file is being read.
+func (p paidUp) read(path string, from, bytes int, read func() ([]byte, error)) ([]byte, error) {
+	owed := p.journal.debts.to(p.journal.within(path))
+	content, err := read()
+	if err != nil {
+		return content, err
+	}
+	for _, s := range slices.Concat(owed.due, owed.fresh) {
+		if s.offset < from+bytes && s.end() > from {
+			s = s.cut(from, from+bytes)
+			content = append(content, make([]byte, max(s.end()-from-len(content), 0))...)
+			copy(content[s.offset-from:], s.data)
+		}
+	}
+	return content, nil
+}
+
+func (p paidUp) ReadFile(path string, into []byte) ([]byte, error) {
+	return p.read(path, 0, maxSegment, func() ([]byte, error) { return p.fileSystem.ReadFile(path, into) })
+}
+
+func (p paidUp) ReadHead(path string, bytes int) ([]byte, error) {
+	return p.read(path, 0, bytes, func() ([]byte, error) { return p.fileSystem.ReadHead(path, bytes) })
+}
+
+func (p paidUp) ReadBlock(path string, at int) ([]byte, error) {
+	return p.read(path, at, blockSize, func() ([]byte, error) { return p.fileSystem.ReadBlock(path, at) })
+}
+
+// MkdirAll has the journal forget the files of a log that was set aside, before new ones take their names.
+func (p paidUp) MkdirAll(dir string) error {
+	if _, err := p.List(dir + damagedSuffix); err == nil && p.journal.exists() {
+		if err := p.journal.settle(); err != nil {
+			return err
+		}
+	}
+	return p.fileSystem.MkdirAll(dir)
+}
+
+// Checkpoint brings the files of a folder's logs up to date with its journal, as a start would. It is for those who then look
+// at the files themselves. The caller sees to it that no Store has the folder.
+func Checkpoint(dir string) error {
+	j, _, err := openJournal(osFileSystem{}, filepath.Clean(dir), ringBlocks)
+	if err == nil {
+		j.close()
+	}
+	return err
+}
