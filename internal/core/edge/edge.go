@@ -68,16 +68,16 @@ func openEdge(s *site, p *plan.Plan, out *start.Outcome) (*Edge, work.Job) {
 	if !resumed && !out.Rewritten {
 		e.startRecord = e.log.Next()
 	}
-	e.records = store.Open(out.Log.Image, e.log, e.clock, &e.pacer)
+	e.records = store.Open(out.Log.Image, e.log, e.clock, e.pacer)
 	watching := e.records.WatchReleases(resumed && e.clock.Trusted())
 	e.quota = quota.New(quota.Config{
-		Holder: e, State: e.state, Save: e.records.SaveState, Self: e.self, Plan: p, Env: e.env, Rand: e.rand, Clock: e.clock, Log: e.log, Pacer: &e.pacer,
+		Holder: e, State: e.state, Save: e.records.SaveState, Self: e.self, Plan: p, Env: e.env, Rand: e.rand, Clock: e.clock, Log: e.log, Pacer: e.pacer,
 	})
 	e.frames = durable.Open(durable.Config{
-		Self: e.self, Plan: p, Env: e.env, Clock: e.clock, Pacer: &e.pacer, Log: e.log, Records: e.records, Events: e.shelf, DiskSpace: e.diskSpace, PlanStalled: e.planStalled,
+		Self: e.self, Plan: p, Env: e.env, Clock: e.clock, Pacer: e.pacer, Log: e.log, Records: e.records, Events: e.shelf, DiskSpace: e.diskSpace, PlanStalled: e.planStalled,
 		Sums: func() *usage.Table { return e.desk.Usage }, Home: e.quota.HomeLeader, Witnesses: e.quota.TakeWitnesses, Bypassed: func() { e.markRun(false) },
 	}, out.Log, out.Rewritten)
-	e.records.Book.CountIn(&e.pacer)
+	e.records.Book.CountIn(e.pacer)
 	e.records.Fit(e.memory)
 	e.records.Branch = uint64(e.run().ID) | 1
 	first := e.quota.NewAdoption(p)
@@ -86,8 +86,8 @@ func openEdge(s *site, p *plan.Plan, out *start.Outcome) (*Edge, work.Job) {
 	}
 	e.switchTo(first, usage.New(nil, nil))
 	desk, charging := admit.Open(admit.Config{
-		Archive: events.OpenArchive(&e.records.History, e.shelf, e.log, &e.pacer),
-		Env:     e.env, Clock: e.clock, Pacer: &e.pacer, Log: e.log, Disk: e.frames, Mode: e.mode, Started: e.started, Listing: e.rand.Uint64(),
+		Archive: events.OpenArchive(&e.records.History, e.shelf, e.log, e.pacer),
+		Env:     e.env, Clock: e.clock, Pacer: e.pacer, Log: e.log, Disk: e.frames, Mode: e.mode, Started: e.started, Listing: e.rand.Uint64(),
 	}, e.self, p, e.records, e.quota)
 	e.desk = desk
 	e.records.SpareWorth = func() int { return min(e.records.SpareWorthIn(desk.Usage), e.frames.RoomLeft()/2) }

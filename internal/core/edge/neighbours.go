@@ -1,20 +1,18 @@
 package edge
 
 import (
-	"headroom/internal/core/clock"
-	"headroom/internal/core/commitlog"
+	"headroom/internal/core/edge/record"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
-	"headroom/internal/core/work"
 )
 
 // This file is what the other parts of a node tell its edge, and ask of it.
 
 // Judged reports whether the disk has all that the edge makes of its disk.Origin.
 func (r *Runner) Judged() bool {
-	return r.idle() || r.starting != nil && r.starting.AwaitsBinding() || r.edge != nil && r.edge.log.Synced() >= r.edge.startRecord
+	return r.starting != nil && r.starting.AwaitsBinding() || r.edge != nil && r.edge.log.Synced() >= r.edge.startRecord
 }
 
 // Bound takes the news that later starts will find nothing against the disk.
@@ -26,12 +24,6 @@ func (r *Runner) BindingSaved() {
 		r.starting.Bound()
 	}
 }
-
-// Clock returns the node's clock, which starts from the edge's log.
-func (r *Runner) Clock() *clock.Clock { return r.clock }
-
-// Pacer returns the pacer that the whole node shares.
-func (r *Runner) Pacer() *work.Pacer { return &r.pacer }
 
 // HearOfPlan says which is the newest plan that a peer is believed to have.
 func (r *Runner) HearOfPlan(theirs plan.Rank) { r.heardPlan = theirs }
@@ -47,13 +39,21 @@ func (r *Runner) SetStewardMemory(bytes int) {
 // SetUnwitnessed says whether the edge is still a cluster of one to some steward, whatever nodes the plan names.
 func (r *Runner) SetUnwitnessed(unwitnessed bool) { r.unwitnessed = unwitnessed }
 
-// InDoubt reports whether a reservation that the edge knows nothing of may still be live. That is so of any start until its verdict.
-func (r *Runner) InDoubt() bool { return r.edge == nil || r.state.Breaks.InDoubt }
+// News is what the node's stewards must know of its edge.
+type News struct {
+	InDoubt   bool      // A reservation that the edge knows nothing of may still be live. That is so of any start until its verdict.
+	BrokeAt   unit.Time // The last break was then. It is zero if that is not known.
+	Witnessed record.Witnesses
+	WentBack  string // A witness has heard past the disk, for this reason, since the last News.
+}
 
-// LostBefore reports whether the edge's last break is known to have been before a time.
-func (r *Runner) LostBefore(t unit.Time) bool {
-	at := r.state.Breaks.Gaps.Last().To
-	return r.edge != nil && at != 0 && at < t
+// News is valid until the edge is next called.
+func (r *Runner) News() News {
+	news := News{InDoubt: r.edge == nil || r.state.Breaks.InDoubt, Witnessed: r.state.Witnessed, WentBack: r.wentBack}
+	if r.wentBack = ""; r.edge != nil {
+		news.BrokeAt = r.state.Breaks.Gaps.Last().To
+	}
+	return news
 }
 
 // Witnessed returns the last promise that a steward is known to have made this edge, or the zero Witness.
@@ -72,13 +72,6 @@ func (r *Runner) AnswersWait() bool { return r.edge != nil && r.edge.log.Waiting
 
 // Stalled reports whether the disk has stopped saving a run's log, or the plan.
 func (r *Runner) Stalled() bool { return r.planStalled() || r.edge != nil && r.edge.frames.Stalled() }
-
-// planStalled matters even on a full disk, where the log goes on in the space that it has reserved: the edge
-// knows that its paths, capacities and link numbers may have changed.
-func (s *site) planStalled() bool {
-	since, unsaved := s.unsavedPlan()
-	return unsaved && s.clock.Mono().Sub(since) >= commitlog.StallAfter
-}
 
 // Standbys lists the nodes that are next in line to lead this edge's stewards.
 func (r *Runner) Standbys() []unit.NodeID {

@@ -12,7 +12,7 @@ import (
 
 // DeclarePutBack takes an operator's word that the disk was put back.
 func (r *Runner) DeclarePutBack() {
-	if !r.idle() && !r.RunEnded() {
+	if !r.RunEnded() {
 		r.refute(start.PutBack)
 	}
 }

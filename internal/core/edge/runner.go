@@ -33,14 +33,14 @@ type Config struct {
 	Trail    *trail.Trail // The edge asks it about the logs, and sends its notes there.
 	Shelf    *shelf.Shelf
 	Boot     disk.Boot
-	Disk     disk.Binding
+	Disk     trail.Verdict
+	Pacer    *work.Pacer
 	Rand     *rand.Rand
 	Features plan.Features
 	Memory   int64 // The process may use this many bytes. Zero means no limit.
 
 	Space       func() disk.Space // It says what the log has of the disk. Nil means no limit.
-	UnsavedPlan func() (since unit.Mono, unsaved bool)
-	WentBack    func(why string) // It takes the news that a witness has heard past this disk.
+	PlanStalled func() bool       // It reports whether a newer plan has waited too long for the disk.
 }
 
 // site is what lasts as long as the process, through any number of starts.
@@ -49,40 +49,39 @@ type site struct {
 	env   *Ready
 	rand  *rand.Rand
 	clock *clock.Clock
-	pacer work.Pacer
+	pacer *work.Pacer
 	shelf *shelf.Shelf
 
 	started     unit.Mono // The process began then, or gave up its last run.
 	features    plan.Features
 	memory      store.Memory
 	diskSpace   func() disk.Space
-	unsavedPlan func() (since unit.Mono, unsaved bool)
+	planStalled func() bool
 	heardPlan   plan.Rank // This is the newest that a peer has.
 	unwitnessed bool      // The edge is in doubt, and is the only voter of some steward.
 }
 
 var (
-	clockKey  = disk.LogID{Kind: disk.Clock}
 	runKey    = disk.LogID{Kind: disk.Run}
 	secretKey = disk.LogID{Kind: disk.Secret}
 )
 
-// StoredTypes lists the structs that the boot mark holds for the edge.
+// StoredTypes lists the structs that the boot mark holds for the edge and its clock.
 func StoredTypes() []any { return append(quota.StoredTypes(), new(start.Run), new(clock.Memo)) }
 
 // rereadPeriod spaces the reads of a log that the disk fails to give.
 const rereadPeriod = time.Second
 
 // Runner is a node's edge through the life of its process: a start, and then the Edge that the start's outcome opens.
-// If that run cannot go on, the runner reads the log again and makes another start. On a steward machine it runs neither.
+// If that run cannot go on, the runner reads the log again and makes another start.
 type Runner struct {
 	*site
-	plan     *plan.Plan // This is the newest that is saved. An Edge may still be adopting it.
-	trail    *trail.Trail
-	boot     disk.Boot
-	disk     start.Disk
-	wentBack func(why string)
-	memo     clock.Memo // The boot mark holds this.
+	plan      *plan.Plan // This is the newest that is saved. An Edge may still be adopting it.
+	trail     *trail.Trail
+	boot      disk.Boot
+	disk      start.Disk
+	wentBack  string // See News.
+	timeSaved bool   // See TimeSaved.
 
 	// At most one of these is set. With neither, the log is being read again, or the runner has ended.
 	starting *start.Machine
@@ -96,21 +95,17 @@ type Runner struct {
 	ended   view.Stage // It is Closed or Superseded once no run can follow.
 }
 
-// Open reads what the disk holds, and begins the first start.
-func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Runner, error) {
+// Replay reads what the disk holds. The node's clock must not be set before the time that it returns.
+// The function then begins the first start.
+func Replay(c Config, logs map[disk.LogID]disk.Contents) (reached unit.Time, begin func(*clock.Clock) *Runner, _ error) {
 	r := &Runner{
-		site: &site{self: c.Self, env: &Ready{notes: c.Trail}, rand: c.Rand, shelf: c.Shelf, started: now.Mono, features: c.Features, memory: store.Memory{Limit: c.Memory}, diskSpace: c.Space, unsavedPlan: c.UnsavedPlan},
-		plan: c.Plan, trail: c.Trail, boot: c.Boot, wentBack: c.WentBack, memo: trail.Recall[clock.Memo](c.Boot, clockKey), state: new(record.State), readAt: unit.Never,
-	}
-	if r.idle() {
-		r.clock = clock.Resume(now, 0, r.memo, c.Rand)
-		r.clock.SetStopwatch(c.Boot.Stopwatch)
-		return r, nil
+		site: &site{self: c.Self, env: &Ready{notes: c.Trail}, rand: c.Rand, pacer: c.Pacer, shelf: c.Shelf, features: c.Features, memory: store.Memory{Limit: c.Memory}, diskSpace: c.Space, planStalled: c.PlanStalled},
+		plan: c.Plan, trail: c.Trail, boot: c.Boot, state: new(record.State), readAt: unit.Never,
 	}
 	r.env.twice = start.Distrust(r.plan, r.self) == ""
 	r.disk = start.Disk{
-		Binding: c.Disk, Contested: c.Boot.Contested, Last: trail.Recall[start.Run](c.Boot, runKey),
-		Log: c.Trail.Found(commitlog.ID), PlanWentBack: c.Trail.Found(disk.LogID{Kind: disk.Plan}) == trail.Contradicts,
+		Binding: c.Disk.Binding, Contested: c.Disk.Contested, Last: trail.Recall[start.Run](c.Boot, runKey),
+		Log: c.Disk.Logs[commitlog.ID], PlanWentBack: c.Disk.Logs[disk.LogID{Kind: disk.Plan}] == trail.Contradicts,
 	}
 	copy(r.disk.Secret[:], c.Boot.Marks[secretKey])
 	if c.Disk.Origin == disk.Foreign && !c.Disk.Recalled { // The mark may have been cloned with the disk.
@@ -119,18 +114,19 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Runne
 	own := r.emptyLog()
 	for _, f := range r.framesOf(logs[commitlog.ID]) {
 		if err := own.Replay(f); err != nil {
-			return nil, fmt.Errorf("reservation log: %w", err)
+			return 0, nil, fmt.Errorf("reservation log: %w", err)
 		}
 	}
 	r.state.Witnessed = quota.RecallWitnesses(c.Boot, r.plan)
-	r.clock = clock.Resume(now, own.Watermark, r.memo, c.Rand)
-	r.clock.SetStopwatch(c.Boot.Stopwatch)
-	r.takeTime(own, r.disk.Log == trail.Matches)
-	r.begin(own)
-	for r.follow(); r.job != nil; { // A run that is resumed serves at once.
-		r.advanceJob()
-	}
-	return r, nil
+	return own.Watermark, func(c *clock.Clock) *Runner {
+		r.clock, r.started = c, c.Mono()
+		r.takeTime(own, r.disk.Log == trail.Matches)
+		r.begin(own)
+		for r.follow(); r.job != nil; { // A run that is resumed serves at once.
+			r.advanceJob()
+		}
+		return r
+	}, nil
 }
 
 // takeTime has the clock count on from the end of the disk's log.
@@ -150,7 +146,7 @@ func (r *Runner) emptyLog() *durable.Replayed {
 // pacedLog is emptyLog for one that is replayed while the node runs.
 func (r *Runner) pacedLog() *durable.Replayed {
 	log := r.emptyLog()
-	log.Book.CountIn(&r.pacer)
+	log.Book.CountIn(r.pacer)
 	return log
 }
 
@@ -172,14 +168,14 @@ func (r *Runner) begin(own *durable.Replayed) {
 	}
 	r.disk.Refuted, r.disk.InPlace, r.disk.Marked = own.Refuted, own.InPlace, own.Marked
 	r.state, r.starting = own.State, start.New(start.Config{
-		Self: r.self, Plan: r.plan, Env: r.env, Clock: r.clock, SilentSince: r.started, Pacer: &r.pacer, Rand: r.rand, Disk: r.disk, Own: own, Empty: r.pacedLog,
+		Self: r.self, Plan: r.plan, Env: r.env, Clock: r.clock, SilentSince: r.started, Pacer: r.pacer, Rand: r.rand, Disk: r.disk, Own: own, Empty: r.pacedLog,
 		Write: func(f disk.Frame) {
 			if f.Trim {
 				r.env.proves = true
 			}
 			r.env.Write(commitlog.ID, f)
 		},
-		Unsaved: r.env.unsaved, WentBack: r.wentBack, PlanBehind: func() bool { return r.heardPlan.After(r.plan.Rank()) },
+		Unsaved: r.env.unsaved, WentBack: func(why string) { r.wentBack = why }, PlanBehind: func() bool { return r.heardPlan.After(r.plan.Rank()) },
 	})
 	_, resumed := r.starting.Outcome()
 	if last := &r.disk.Last; !resumed && last.Resumable { // The number that this start takes supersedes that run.
@@ -297,7 +293,7 @@ func (r *Runner) Receive(from unit.NodeID, m wire.Message) {
 	case !e.state.Lineage.Lacks(start.Testimony(m)):
 		e.receive(from, m)
 	case !e.frames.IsClosing(): // Otherwise the same witness will judge the next start.
-		r.wentBack(start.Contradicted)
+		r.wentBack = start.Contradicted
 		r.refute(record.Refutation{Why: start.Contradicted})
 	}
 }
@@ -326,7 +322,7 @@ func (r *Runner) Flush() unit.Mono {
 	default:
 		wake = r.readAt
 	}
-	r.markClock()
+	r.keepCount()
 	if r.edge != nil {
 		wake = r.edge.flush()
 	}
@@ -334,31 +330,27 @@ func (r *Runner) Flush() unit.Mono {
 }
 
 // Settled reports whether FlushRoutine may stand for Flush, if only requests and syncs have come since that, and the time that it returned has not.
-func (r *Runner) Settled() bool { return r.idle() || r.edge != nil && r.edge.settled() }
+func (r *Runner) Settled() bool { return r.edge != nil && r.edge.settled() }
 
 // FlushRoutine does what requests and syncs call for, and returns when to flush again.
 func (r *Runner) FlushRoutine() unit.Mono {
 	e, now := r.edge, r.clock.Mono()
-	r.markClock()
+	r.keepCount()
 	return min(e.followRequests(now), e.commit(now))
 }
 
-// markClock leaves the time for the next process of this boot, but not a time that has leapt before the log says so.
-func (r *Runner) markClock() {
-	memo := r.clock.Memo()
-	saved := r.idle() || r.clock.Count().Leaps().End() <= r.state.Leaps.End()
+// keepCount has the log follow the clock. It comes before each frame.
+func (r *Runner) keepCount() {
 	if e := r.edge; e != nil && !e.log.Sealed() {
 		e.records.KeepCount(e.plan)
-		saved = e.records.NoticeLeap()
-	}
-	if !saved {
-		memo = clock.Memo{}
-	}
-	if memo != r.memo {
-		r.memo = memo
-		r.env.Remember(clockKey, codec.Marshal(&r.memo))
+		r.timeSaved = e.records.NoticeLeap()
+	} else {
+		r.timeSaved = r.clock.Count().Leaps().End() <= r.state.Leaps.End()
 	}
 }
+
+// TimeSaved reports whether, at the last flush, the disk had every leap that the time has made.
+func (r *Runner) TimeSaved() bool { return r.timeSaved }
 
 // homeIn names the generation of an edge's home that a plan has, or nothing if the edge has never had a link.
 func homeIn(p *plan.Plan, edge unit.NodeID) (_ wire.Group, ok bool) {

@@ -28,21 +28,10 @@ func (r *Runner) progress() view.Edge {
 		r.edge.describeRun(&v)
 	case r.starting != nil:
 		r.starting.Describe(&v)
-	case r.idle():
-		v.Stage = view.Serving
 	default:
 		v.Stage, v.Obstacle, v.Waiting = view.Judging, view.AwaitsDisk, "its disk to give its log"
 	}
-	switch {
-	case r.RunEnded():
-		v.Stage, v.Obstacle, v.Waiting = r.ended, view.Ended, "its process to end"
-	case r.Stalled():
-		v.Obstacle, v.Waiting = view.AwaitsDisk, "its disk to save"
-	case r.clock.Disputed():
-		v.Obstacle, v.Waiting = view.AwaitsClock, "its clock to agree with its peers'"
-	case !r.clock.Trusted() && v.Obstacle != view.AwaitsHome: // Its home would tell it the time too.
-		v.Obstacle, v.Waiting = view.AwaitsTime, "a peer to confirm its clock"
-	}
+	v.Hinder(r.ended, r.Stalled(), r.clock.Disputed(), r.clock.Trusted())
 	return v
 }
 
@@ -54,11 +43,8 @@ func (r *Runner) View() view.Edge {
 		p = r.edge.plan
 		r.edge.describeHoldings(&v)
 	}
-	v.Plan, v.PlanBehind, v.PlanUnheard = p.Version, r.heardPlan.After(p.Rank()), r.heardPlan == plan.Rank{} && len(p.Nodes[r.self].Peers) > 0
-	self := &p.Nodes[r.self]
-	v.Pathless = self.State == plan.Active && !self.StewardMachine && len(self.Paths) == 0
-	v.DiskTrustWhy = start.Distrust(p, r.self)
-	v.DiskTrusted, v.Ready = v.DiskTrustWhy == "", v.Obstacle == view.NoObstacle
+	v.SetPlan(p, r.heardPlan)
+	v.Conclude(start.Distrust(p, r.self))
 	return v
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"headroom/internal/core/env"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/stewards"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -17,6 +18,7 @@ type bundler struct {
 	env.Env
 	self    unit.NodeID
 	plan    *plan.Plan
+	host    *stewards.Role // It is nil until that is open.
 	waiting []parcel
 	index   map[lane]int
 }
@@ -39,6 +41,10 @@ func newBundler(e env.Env, self unit.NodeID, p *plan.Plan) *bundler {
 
 // Send implements env.Env.
 func (b *bundler) Send(to unit.NodeID, m wire.Message) {
+	if ship, ok := m.(*wire.Ship); ok {
+		b.Env.Send(to, b.told(to, ship))
+		return
+	}
 	if !b.isMachine(to) && !b.isMachine(b.self) {
 		b.Env.Send(to, m)
 		return

@@ -1,105 +1,34 @@
 package node
 
-import (
-	"slices"
-
-	"headroom/internal/core/commitlog"
-	"headroom/internal/core/disk"
-	"headroom/internal/core/env"
-	"headroom/internal/core/replica"
-	"headroom/internal/core/trail"
-	"headroom/internal/core/unit"
-)
+import "headroom/internal/core/commitlog"
 
 // This file holds what a node makes of its disk.
 
-// origin is what the replicas may believe of the disk.
-func (n *Node) origin(b disk.Binding) replica.Origin {
-	switch {
-	case b.Origin == disk.PutBack:
-		return replica.PutBack
-	case b.Origin == disk.Foreign:
-		return replica.Foreign
-	case b.Origin == disk.Touched && !n.trail.FoundUnchanged():
-		return replica.Overwritten
-	}
-	return replica.InPlace(n.Plan().Nodes[n.self].TrustDisk)
-}
-
-func (n *Node) markOf(log disk.LogID) replica.Mark {
-	return [...]replica.Mark{trail.Unmarked: replica.Unmarked, trail.Matches: replica.Proven, trail.Contradicts: replica.Contradicted}[n.trail.Found(log)]
-}
-
 // bind lets the host forget what spoke against the disk, once the edge and the replicas have saved what they make of it.
 func (n *Node) bind() {
-	if n.unbound && n.edge.Judged() && !n.host.Opening() {
-		n.unbound = false
-		n.edge.Bound()
+	if n.unbound && (n.edge == nil || n.edge.Judged()) && !n.host.Opening() {
+		if n.unbound = false; n.edge != nil {
+			n.edge.Bound()
+		}
 		n.env.Bind()
 	}
 }
 
 // BindingSaved tells the node that what Env.Bind asked for is synced.
-func (n *Node) BindingSaved() { n.edge.BindingSaved() }
+func (n *Node) BindingSaved() {
+	if n.edge != nil {
+		n.edge.BindingSaved()
+	}
+}
 
 // Stalled reports whether the disk has stopped saving, so that a newer plan may not become current for long.
-func (n *Node) Stalled() bool { return n.edge.Stalled() || n.saves.stalled }
-
-// saves is an Env that watches how long the replicas' frames wait for the disk. The edge and the plan's log watch their own.
-type saves struct {
-	env.Env
-	waits   []wait
-	stalled bool
+func (n *Node) Stalled() bool {
+	return n.planStalled() || n.edge != nil && n.edge.Stalled() || n.host.Stalled()
 }
 
-// wait is the frames of one log that are not yet synced.
-type wait struct {
-	log    disk.LogID
-	frames int
-	lookAt unit.Mono
-	looks  int // So many have found no frame saved since the last. A pause of the process counts as only one.
-}
-
-const looksToStall = 4
-
-// Write implements env.Env.
-func (s *saves) Write(log disk.LogID, f disk.Frame) {
-	if i := s.find(log); i >= 0 {
-		s.waits[i].frames++
-	} else if log.Kind == disk.Replica {
-		s.waits = append(s.waits, wait{log: log, frames: 1})
-	}
-	s.Env.Write(log, f)
-}
-
-func (s *saves) find(log disk.LogID) int {
-	return slices.IndexFunc(s.waits, func(w wait) bool { return w.log == log })
-}
-
-func (s *saves) saved(log disk.LogID, frames int) {
-	switch i := s.find(log); {
-	case i < 0:
-	case s.waits[i].frames == frames:
-		s.waits = slices.Delete(s.waits, i, i+1)
-	default:
-		s.waits[i] = wait{log: log, frames: s.waits[i].frames - frames}
-	}
-}
-
-// watch returns when to call it again.
-func (s *saves) watch(now unit.Mono) unit.Mono {
-	wake := unit.Never
-	s.stalled = false
-	for i := range s.waits {
-		w := &s.waits[i]
-		if now >= w.lookAt {
-			w.looks, w.lookAt = w.looks+1, now.Add(commitlog.StallAfter/looksToStall)
-		}
-		if w.looks > looksToStall {
-			s.stalled = true
-		} else {
-			wake = min(wake, w.lookAt)
-		}
-	}
-	return wake
+// planStalled matters even on a full disk, where the edge's log goes on in the space that it has reserved: the edge
+// knows that its paths, capacities and link numbers may have changed.
+func (n *Node) planStalled() bool {
+	since, unsaved := n.plans.Unsaved()
+	return unsaved && n.clock.Mono().Sub(since) >= commitlog.StallAfter
 }

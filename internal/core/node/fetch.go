@@ -43,7 +43,8 @@ type juror struct {
 
 // planNews is what peers have said of their plans. A node is unsure of its own while it believes in a later one, and one edge could keep it so for ever.
 type planNews struct {
-	sure plan.Rank // A node with authority has named this one, or two edges one at least as late.
+	believed plan.Rank // The other parts go by this one.
+	sure     plan.Rank // A node with authority has named this one, or two edges one at least as late.
 
 	rumour plan.Rank // Only one edge has named this one,
 	edge   unit.NodeID
@@ -71,7 +72,7 @@ func (n *Node) hearOfPlan(peer unit.NodeID, theirs plan.Rank) {
 	case peer == news.edge && news.rumour.After(p.Rank()):
 		news.rumour = laterPlan(news.rumour, theirs)
 	case theirs.After(news.rumour):
-		*news = planNews{sure: laterPlan(news.sure, news.rumour), rumour: theirs, edge: peer, until: n.clock.Mono().Add(rumourLasts)}
+		*news = planNews{believed: news.believed, sure: laterPlan(news.sure, news.rumour), rumour: theirs, edge: peer, until: n.clock.Mono().Add(rumourLasts)}
 	default:
 		news.sure = laterPlan(news.sure, theirs)
 	}
@@ -92,7 +93,9 @@ func (n *Node) weighNews() unit.Mono {
 	if n.clock.Mono() < n.news.until {
 		believed, until = laterPlan(believed, n.news.rumour), n.news.until
 	}
-	n.edge.HearOfPlan(believed)
+	if n.news.believed = believed; n.edge != nil {
+		n.edge.HearOfPlan(believed)
+	}
 	n.host.HeardPlan(believed)
 	return until
 }
@@ -119,7 +122,7 @@ func (n *Node) fetchPlan() unit.Mono {
 	if now < f.at {
 		return f.at
 	}
-	sources := slices.Concat(n.edge.Standbys(), p.Stewards[plan.Arbiter].Likely(), p.Hosts())
+	sources := slices.Concat(n.standbys(), p.Stewards[plan.Arbiter].Likely(), p.Hosts())
 	if sources = slices.DeleteFunc(sources, func(id unit.NodeID) bool { return id == n.self }); len(sources) > 0 {
 		n.ping(sources[f.tries%len(sources)], &wire.Ping{})
 	}

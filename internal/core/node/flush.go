@@ -85,7 +85,7 @@ func (n *Node) Resting() bool {
 
 // Flush emits writes and messages, and returns when to wake the node if nothing happens.
 func (n *Node) Flush() unit.Mono {
-	n.pacer.Open(n.edge.AnswersWait())
+	n.pacer.Open(n.edge != nil && n.edge.AnswersWait())
 	if n.Resting() {
 		n.flushRoutine()
 	} else {
@@ -103,6 +103,7 @@ func (n *Node) flushRoutine() {
 	r := &n.rest
 	if r.pending&forEdge != 0 {
 		r.edgeAt = n.edge.FlushRoutine()
+		n.markClock()
 		if n.edge.Deliver(); n.shelf.Writing() {
 			r.othersAt = min(r.othersAt, n.shelf.Flush())
 		}
@@ -116,42 +117,38 @@ func (n *Node) flushRoutine() {
 
 func (n *Node) flushAll() {
 	r, now := &n.rest, n.clock.Mono()
-	*r = rest{since: now}
-	n.followEdge()
-	n.edge.Secure()
-	wake := n.stop()
-	r.edgeAt = n.edge.Flush()
-	n.edge.Deliver()
-	n.bind()
-	if n.edge.Serves() { // A crash can now resume only this run, which has done without any lost plans.
-		n.trail.AcceptDamage(planlog.ID)
-	}
+	*r = rest{since: now, edgeAt: unit.Never}
+	wake := n.flushEdge()
 	if !n.announced {
 		n.announce()
 	}
 	wake = min(wake, n.clock.Poll(n.ping), n.remind(), n.fetchPlan(), n.keepWarm(), n.showAlive(), n.weighNews(), n.watchReach())
 	r.copiesAt = n.keeper.Flush(now)
-	r.othersAt = min(wake, n.shelf.Flush(), n.flushStewards(), n.fillOutline(), n.saves.watch(now))
-	r.settled = !n.duty.stopping && n.edge.Settled()
+	wake = min(wake, n.shelf.Flush())
+	n.host.WeighDuty(n.stopping, n.Stalled())
+	n.tellEdge()
+	r.othersAt = min(wake, n.host.Flush(n.savePlan), n.fillOutline())
+	r.settled = !n.stopping && (n.edge == nil || n.edge.Settled())
 }
 
-func (n *Node) flushStewards() unit.Mono {
-	n.updateDuty()
-	n.budgetStewards()
-	wake, raftWake, leading := unit.Never, n.host.Flush(), false
-	for _, g := range n.host.Groups() {
-		n.trail.Believe(replicaLog(g.ID()), n.host.Recovered(g.ID()))
-		s := stewardOf(g)
-		wake, leading = min(wake, s.Flush()), leading || s.Leading()
-		if order := s.Ordered(); order != nil {
-			n.savePlan(order)
-		}
+// flushEdge returns when a stop that waits is due.
+func (n *Node) flushEdge() (stopAt unit.Mono) {
+	if n.edge == nil {
+		n.markClock()
+		stopAt = n.stop()
+		n.bind()
+		return stopAt
 	}
-	if leading {
-		raftWake = n.host.Flush()
+	n.follow(n.edge.Adopt())
+	n.edge.Secure()
+	stopAt = n.stop()
+	n.rest.edgeAt = n.edge.Flush()
+	n.tellStewards()
+	n.markClock()
+	n.edge.Deliver()
+	n.bind()
+	if n.edge.Serves() { // A crash can now resume only this run, which has done without any lost plans.
+		n.env.AcceptDamage(planlog.ID)
 	}
-	if n.pacer.Behind() {
-		n.host.NoteBacklog()
-	}
-	return min(wake, raftWake)
+	return stopAt
 }

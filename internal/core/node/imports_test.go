@@ -27,9 +27,22 @@ func TestProtocolIsPure(t *testing.T) {
 			if why, ok := forbidden[imported]; ok && !layoutCache {
 				t.Errorf("%s imports %s, but %s", fields[0], imported, why)
 			}
+			if from, to := roleOf(fields[0]), roleOf(imported); from != "" && to != "" && from != to {
+				t.Errorf("%s imports %s, which belongs to the other role", fields[0], imported)
+			}
 			if strings.HasPrefix(imported, "headroom/") && !strings.HasPrefix(imported, "headroom/internal/core/") {
 				t.Errorf("%s imports %s, which is outside the protocol", fields[0], imported)
 			}
 		}
 	}
+}
+
+func roleOf(path string) string {
+	switch top, _, _ := strings.Cut(strings.TrimPrefix(path, "headroom/internal/core/"), "/"); top {
+	case "edge":
+		return "edge"
+	case "stewards", "steward", "replica":
+		return "stewards"
+	}
+	return ""
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"headroom/internal/core/steward"
+	"headroom/internal/core/stewards"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -13,8 +14,8 @@ var ErrNotLinkLeader = errors.New("this node does not lead the link's steward")
 
 // led returns a steward if this node leads it, or else nil.
 func (n *Node) led(id unit.StewardID) *steward.Steward {
-	if g := n.host.Group(id); g != nil && stewardOf(g).Leading() {
-		return stewardOf(g)
+	if g := n.host.Group(id); g != nil && stewards.On(g).Leading() {
+		return stewards.On(g)
 	}
 	return nil
 }
@@ -54,7 +55,7 @@ func (n *Node) SetLinkDown(link unit.LinkID, down bool) error {
 // LinkStates returns what this node's replica of a steward, if it has one, has committed of its links' states.
 func (n *Node) LinkStates(id unit.StewardID) []wire.LinkState {
 	if g := n.host.Group(id); g != nil {
-		return stewardOf(g).LinkStates()
+		return stewards.On(g).LinkStates()
 	}
 	return nil
 }

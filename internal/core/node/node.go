@@ -1,5 +1,5 @@
-// Package node is everything that one process does, as a single state machine: its edge, the
-// steward replicas that it hosts, and the backups that it keeps. It has no goroutines, clocks
+// Package node is everything that one process does, as a single state machine: its two roles, which are an edge
+// and a host of stewards, and the backups that it keeps. It has no goroutines, clocks
 // or sockets. The daemon and the simulator drive it in the same way: at each wake-up Advance,
 // then any inputs, then Flush. Any other call that changes the node goes with a Stir.
 package node
@@ -17,13 +17,11 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/edge"
 	"headroom/internal/core/env"
-	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
 	"headroom/internal/core/proof"
-	"headroom/internal/core/replica"
 	"headroom/internal/core/shelf"
-	"headroom/internal/core/steward"
+	"headroom/internal/core/stewards"
 	"headroom/internal/core/trail"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -55,31 +53,30 @@ type Config struct {
 // Node is the state machine.
 type Node struct {
 	self     unit.NodeID
-	env      env.Env
-	trail    *trail.Trail
-	saves    *saves
+	env      *trail.Trail
 	features plan.Features
 	unbound  bool // The next start would find the same against the disk as this one did.
 	marked   bool // The boot mark is being kept.
 	clock    *clock.Clock
-	pacer    *work.Pacer
-	site     *steward.Site
-	edge     *edge.Runner
-	host     *replica.Host
+	memo     clock.Memo // The boot mark holds this.
+	pacer    work.Pacer
+	plan     *plan.Plan
+	edge     *edge.Runner // It is nil on a steward machine.
+	host     *stewards.Role
+	promises []stewards.Promise // It is reused by each tellStewards.
 	keeper   *backup.Keeper
 	shelf    *shelf.Shelf
 	post     *bundler
 	plans    *planlog.Log
 	rest     rest
-	duty     duty
 	reach    reach
+	stopping bool
 	alone    bool      // The whole cluster is stopping.
 	closing  bool      // The stop has waited for the stewards.
 	stopAt   unit.Mono // A stopping node closes its run by then, whether or not it still leads.
 
 	neededBy []unit.StewardID // When the run closed, these had shown no majority without this node.
 
-	inherited map[unit.StewardID]ledger.Inheritance // It lasts as the order to refound does, until the founding saves it.
 	spreading spreading
 	fetching  fetching
 	news      planNews
@@ -88,7 +85,6 @@ type Node struct {
 	disputes  map[disputer]dispute // It has the last of each edge.
 	permits   map[permit]bool
 	memory    int64
-	budget    stewardBudget
 	announced bool
 	defunct   bool // The process started after the node was retired.
 	warmAt    unit.Mono
@@ -112,58 +108,25 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 		}
 	}
 	post := newBundler(e, c.Self, p)
-	teller := &teller{Env: post}
-	saves := &saves{Env: teller}
-	marks := trail.New(saves, c.Boot.Marks, logs)
+	marks := trail.New(post, c.Boot.Marks, logs)
 	marks.Believe(planlog.ID, true)
-	e = marks
-	n := &Node{self: c.Self, env: e, post: post, trail: marks, saves: saves, features: c.Features, marked: !c.NoBootMark && !c.Boot.Contested, unbound: c.Disk.Origin != disk.Own, plans: plans, memory: c.Memory}
+	n := &Node{self: c.Self, env: marks, post: post, features: c.Features, marked: !c.NoBootMark && !c.Boot.Contested, unbound: c.Disk.Origin != disk.Own, plans: plans, memory: c.Memory}
 	n.twins.heard, n.disputes = map[unit.NodeID]wire.Alive{}, map[disputer]dispute{}
 	n.spreading.behind = map[unit.NodeID]straggler{}
-	n.inherited = map[unit.StewardID]ledger.Inheritance{}
 	hosted := slices.ContainsFunc(slices.Collect(maps.Keys(logs)), func(id disk.LogID) bool { return id.Kind == disk.Replica })
 	hosts := func() bool { return n.host == nil && hosted || n.host != nil && len(n.host.Groups()) > 0 }
-	plans.Start(planlog.Config{Self: c.Self, Env: e, Now: func() unit.Mono { return n.clock.Mono() }, Hosts: hosts}, c.SharedPlan)
+	plans.Start(planlog.Config{Self: c.Self, Env: marks, Now: func() unit.Mono { return n.clock.Mono() }, Hosts: hosts}, c.SharedPlan)
 	p = plans.Current()
-	post.plan, c.Plan = p, nil // The closures below would keep the folder's plan in memory.
-	n.shelf = shelf.Open(shelf.Config{
-		Self: c.Self, Plan: p, Env: e, Space: c.Space,
-		LogWants: func() int { return n.edge.SpaceWanted() },
-		HasCopy:  func(owner unit.NodeID) bool { return n.keeper.HasCopy(owner) },
-		Key:      func() (*wire.LogKey, bool) { return n.edge.LogKey() },
-	}, logs, now.Mono)
-	config := edge.Config{
-		Self: c.Self, Plan: p, Trail: marks, Shelf: n.shelf, Boot: c.Boot, Disk: c.Disk, Rand: c.Rand, Features: c.Features, Memory: c.Memory,
-		Space: c.Space, UnsavedPlan: plans.Unsaved, WentBack: func(why string) { n.host.SetAside(why) },
-	}
-	if n.edge, err = edge.Open(config, logs, now); err != nil {
-		return nil, err
-	}
-	if n.keeper, err = backup.NewKeeper(c.Self, p, e, logs); err != nil {
-		return nil, err
-	}
-	n.clock, n.pacer = n.edge.Clock(), n.edge.Pacer()
-	n.pacer.Dedicated = p.Nodes[c.Self].StewardMachine
-	n.setClockPeers(p)
-	n.site = &steward.Site{Env: e, Clock: n.clock, Pacer: n.pacer, Rand: c.Rand, Plan: p, Self: c.Self, Features: c.Features, InDoubt: n.edge.InDoubt, LostBefore: n.edge.LostBefore}
-	n.duty.openedAt = now.Mono
+	n.plan, post.plan, c.Plan = p, p, nil // The closures below would keep the folder's plan in memory.
 	n.defunct = p.Nodes[c.Self].State == plan.Retired
-	n.host, err = replica.Open(replica.Config{
-		Self: c.Self, Env: e, Rand: c.Rand, Origin: n.origin(c.Disk), Declaration: c.Disk.Declaration, Founder: c.Disk.Origin == disk.Founder, Boot: c.Boot,
-		FirstSecret: c.FirstSecret,
-		Mark:        n.markOf,
-		Witnessed:   n.edge.Witnessed,
-		FirstState:  n.firstState,
-		Remains:     ledger.Remains,
-		StaysAlone:  unwitnessed,
-		MissedBy:    n.reach.missedBy,
-		NewMachine:  func(g *replica.Group) replica.Machine { return steward.New(n.site, g) },
-	}, p, logs, now.Mono)
-	if err == nil {
-		teller.host = n.host
-		n.noteWitnesses()
+	n.shelf = shelf.Open(shelf.Config{
+		Self: c.Self, Plan: p, Env: marks, Space: c.Space, LogWants: n.logWants, Key: n.logKey,
+		HasCopy: func(owner unit.NodeID) bool { return n.keeper.HasCopy(owner) },
+	}, logs, now.Mono)
+	if n.keeper, err = backup.NewKeeper(c.Self, p, marks, logs); err != nil {
+		return nil, err
 	}
-	return n, err
+	return n, n.openRoles(&c, logs, now)
 }
 
 // Advance tells the node the time.
@@ -176,15 +139,19 @@ func (n *Node) Advance(now unit.Instant) {
 }
 
 // Expect makes requests that are about to be submitted quicker. Their list must not change until they are, or Expect is called again.
-func (n *Node) Expect(requests []call.Request) { n.edge.Expect(requests) }
+func (n *Node) Expect(requests []call.Request) {
+	if n.edge != nil {
+		n.edge.Expect(requests)
+	}
+}
 
 // Submit decides a request. Its answer comes now, or from a later call.
 func (n *Node) Submit(t call.Ticket, r *call.Request) { n.Take(t, r) }
 
 // Take is Submit, and reports whether the request is kept to wait for something other than the disk.
 func (n *Node) Take(t call.Ticket, r *call.Request) (kept bool) {
-	if self := &n.Plan().Nodes[n.self]; self.StewardMachine {
-		n.env.Answer(t, call.NotAnEdge(self.Name))
+	if n.edge == nil {
+		n.env.Answer(t, call.NotAnEdge(n.plan.Nodes[n.self].Name))
 		return false
 	}
 	if n.defunct { // It has no steward left to tell it that an operator has dropped its reservations.
@@ -230,7 +197,7 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		n.hearAlive(from, m)
 	case *wire.Redirect:
 		n.suspectLeader(m)
-		n.edge.Receive(from, m)
+		n.toEdge(from, m)
 	case *wire.Unreached:
 		n.hearUnreached(from, m)
 	case *wire.Bundle:
@@ -241,7 +208,9 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		n.env.Send(from, n.pong(m))
 		if m.Started {
 			n.clock.Retry(from)
-			n.edge.Retry(from)
+			if n.edge != nil {
+				n.edge.Retry(from)
+			}
 			n.shelf.Retry(from)
 		}
 		n.comparePlans(from, m.Plan)
@@ -268,22 +237,15 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		if m.Class() == wire.ClassRaft {
 			n.host.Receive(from, m)
 		} else {
-			n.edge.Receive(from, m)
+			n.toEdge(from, m)
 		}
 	}
-}
-
-func replicaLog(id unit.StewardID) disk.LogID { return disk.LogID{Kind: disk.Replica, N: uint32(id)} }
-
-func stewardOf(g *replica.Group) *steward.Steward {
-	return g.Machine().(*steward.Steward) //nolint:forcetypeassert // NewMachine makes nothing else
 }
 
 // Saved tells the node that more frames of a log are synced.
 func (n *Node) Saved(log disk.LogID, frames int) {
 	n.rest.note(kindOfSync(log))
-	n.trail.Saved(log, frames)
-	n.saves.saved(log, frames)
+	n.env.Saved(log, frames)
 	switch log.Kind {
 	case disk.Edge:
 		n.edge.Saved(frames)
@@ -292,13 +254,10 @@ func (n *Node) Saved(log disk.LogID, frames int) {
 		if n.plans.Saved(frames) {
 			n.adoptPlan()
 		}
-	case disk.Replica:
+	case disk.Replica, disk.Hosting:
 		n.host.Saved(log, frames)
-		n.trail.Believe(log, n.host.Recovered(unit.StewardID(log.N)))
 	case disk.Volume:
 		n.shelf.Synced(log, frames)
-	case disk.Hosting:
-		n.host.Saved(log, frames)
 	case disk.Backup, disk.SecondBackup:
 		n.keeper.Saved(log, frames)
 	}

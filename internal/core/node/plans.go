@@ -8,6 +8,7 @@ import (
 
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
+	"headroom/internal/core/stewards"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -44,7 +45,7 @@ type straggler struct {
 }
 
 // Plan returns the current plan.
-func (n *Node) Plan() *plan.Plan { return n.site.Plan }
+func (n *Node) Plan() *plan.Plan { return n.plan }
 
 // WholePlan returns the current plan with every node's paths. On an edge that keeps only an outline, it
 // returns nil until the rest has been read from disk, which then takes one long step.
@@ -80,10 +81,10 @@ func (n *Node) Propose(p *planlog.Proposal) error {
 		return nil
 	}
 	g := n.host.Group(plan.Arbiter)
-	if g == nil || !stewardOf(g).Leading() || g.Generation() != current.Rank().Arbiter {
+	if g == nil || !stewards.On(g).Leading() || g.Generation() != current.Rank().Arbiter {
 		return ErrNotLeader
 	}
-	switch arbiter := stewardOf(g); {
+	switch arbiter := stewards.On(g); {
 	case next.Version != current.Version+1 || next.Rank().Arbiter != g.Generation():
 		return ErrStalePlan
 	case arbiter.Order(p.Order):
@@ -175,17 +176,21 @@ func (n *Node) bidFarewell(old *plan.Plan, m *wire.NewPlan) {
 
 // adoptPlan begins to adopt the plan that has become current. The edge may take several steps over a large one.
 func (n *Node) adoptPlan() {
-	n.edge.SetPlan(n.plans.Current())
-	n.followEdge()
-}
-
-// followEdge has every other part follow a plan once the edge does.
-func (n *Node) followEdge() {
-	p := n.edge.Adopt()
-	if p == n.site.Plan {
+	if n.edge == nil {
+		n.follow(n.plans.Current())
 		return
 	}
-	n.site.Plan, n.post.plan = p, p
+	n.edge.SetPlan(n.plans.Current())
+	n.tellStewards()
+	n.follow(n.edge.Adopt())
+}
+
+// follow has every other part follow a plan, once the edge does.
+func (n *Node) follow(p *plan.Plan) {
+	if p == n.plan {
+		return
+	}
+	n.plan, n.post.plan = p, p
 	n.keeper.SetPlan(p)
 	n.shelf.SetPlan(p)
 	n.host.SetPlan(p)

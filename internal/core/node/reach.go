@@ -93,7 +93,7 @@ func (n *Node) suspectLeader(m *wire.Redirect) {
 		return true
 	}
 	if add(m.Leader) {
-		for _, node := range n.edge.Members(m.Group) {
+		for _, node := range n.membersOf(m.Group) {
 			add(node)
 		}
 	}
@@ -152,8 +152,8 @@ func (r *reach) countComplaints(now unit.Mono) {
 
 // cleared reports whether a suspect is no member, or lost the lead before it was missed.
 func (n *Node) cleared(s suspect) bool {
-	leader, inTouch := n.edge.Leader(s.group)
-	return !slices.Contains(n.edge.Members(s.group), s.node) || s.pings <= pingsToMiss && inTouch && leader != s.node
+	leader, inTouch := n.leaderOf(s.group)
+	return !slices.Contains(n.membersOf(s.group), s.node) || s.pings <= pingsToMiss && inTouch && leader != s.node
 }
 
 func (n *Node) pingSuspects() {
@@ -185,8 +185,8 @@ func (n *Node) tellUnreached() {
 		words[i].Members = append(words[i].Members, s.node)
 	}
 	for _, m := range words {
-		hearers := n.edge.Members(m.Group)
-		if leader, inTouch := n.edge.Leader(m.Group); inTouch && !slices.Contains(m.Members, leader) {
+		hearers := n.membersOf(m.Group)
+		if leader, inTouch := n.leaderOf(m.Group); inTouch && !slices.Contains(m.Members, leader) {
 			hearers = []unit.NodeID{leader}
 		}
 		for _, to := range hearers {

@@ -25,7 +25,9 @@ func (n *Node) heed(from unit.NodeID, m wire.Message) wire.Message {
 	case *wire.Ship, *wire.Seal, *wire.Fetch, *wire.Discard: // These are about its own log.
 		allowed = true
 	case *wire.Receipt, *wire.Sealed, *wire.Chunk, *wire.FormerCopy: // These are about the receiver's log, and carry its own tags.
-		return n.edge.Proven(m)
+		if n.edge != nil {
+			return n.edge.Proven(m)
+		}
 	case *wire.Inventory, *wire.Catalogue, *wire.AskPiece, *wire.Piece: // These count only between an edge and its backups.
 		allowed = true
 	case *wire.RaftTestimony, *wire.RaftGone, *wire.Barred: // A replica takes only what a witness can prove.

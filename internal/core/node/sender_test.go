@@ -5,14 +5,13 @@ import (
 	"testing"
 
 	"headroom/internal/core/plan"
-	"headroom/internal/core/steward"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
 
 func TestOnlyAStewardMachineIsHeededAboutOthers(t *testing.T) {
 	const machine, edge, unknown unit.NodeID = 1, 2, 3
-	n := &Node{site: &steward.Site{Plan: &plan.Plan{MachinesOnly: true, Stewards: make([]plan.Steward, 1), Nodes: []plan.Node{{}, {StewardMachine: true}, {}}}}}
+	n := &Node{plan: &plan.Plan{MachinesOnly: true, Stewards: make([]plan.Steward, 1), Nodes: []plan.Node{{}, {StewardMachine: true}, {}}}}
 	for _, m := range []wire.Message{
 		new(wire.NewPlan), new(wire.Raft), new(wire.RaftInvite), new(wire.RaftMembers), new(wire.Statement), new(wire.Register), new(wire.FounderBid),
 		&wire.RaftCanvass{Bar: wire.Bar{Term: 9}}, &wire.Unreached{Edge: 0}, &wire.Redirect{Leader: edge},
@@ -25,7 +24,7 @@ func TestOnlyAStewardMachineIsHeededAboutOthers(t *testing.T) {
 
 // A message that edges must send, but that nobody has listed, would be dropped only in networks with steward machines.
 func TestEveryKindOfMessageIsEitherAnEdgesOrAStewards(t *testing.T) {
-	n := &Node{site: &steward.Site{Plan: &plan.Plan{MachinesOnly: true, Nodes: []plan.Node{{StewardMachine: true}, {}}}}}
+	n := &Node{plan: &plan.Plan{MachinesOnly: true, Nodes: []plan.Node{{StewardMachine: true}, {}}}}
 	for _, body := range wire.Bodies() {
 		switch m := body.(type) {
 		case *wire.Standing, *wire.Statement, *wire.Register, *wire.BackupsListed, *wire.FounderBid, *wire.FounderChosen, *wire.Alive:
@@ -41,7 +40,7 @@ func TestEveryKindOfMessageIsEitherAnEdgesOrAStewards(t *testing.T) {
 }
 
 func TestAFenceWithoutAPermitKeepsNoOtherFromEnding(t *testing.T) {
-	n := &Node{site: &steward.Site{Plan: &plan.Plan{MachinesOnly: true, Stewards: make([]plan.Steward, 1)}}}
+	n := &Node{plan: &plan.Plan{MachinesOnly: true, Stewards: make([]plan.Steward, 1)}}
 	permitted := []unit.IncarnationID{4}
 	n.PermitFenceEnd(0, 1, permitted)
 	heeded := n.heedReport(1, &wire.Report{EndFences: &wire.FenceEnd{Fences: []unit.IncarnationID{2, 4}}}).EndFences

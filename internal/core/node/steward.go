@@ -7,15 +7,16 @@ import (
 	"time"
 
 	"headroom/internal/core/plan"
+	"headroom/internal/core/stewards"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
 
 // forSteward hands an edge's message to the steward if it leads here, and else says where the leader is.
 func (n *Node) forSteward(from unit.NodeID, name wire.Group, m wire.Message) {
-	leader, known := n.edge.Leader(name)
+	leader, known := n.leaderOf(name)
 	if g := n.host.Group(name.Steward); g != nil && g.Generation() == name.Generation {
-		if s := stewardOf(g); s.Leading() {
+		if s := stewards.On(g); s.Leading() {
 			s.Receive(from, m)
 			return
 		}
@@ -31,14 +32,14 @@ func (n *Node) fromLeader(from unit.NodeID, name wire.Group, term unit.Term, m w
 	switch {
 	case term != 0 && n.host.Bars(from, name, term):
 	case term != 0 && n.host.Inquires(from, name, m):
-		if statement, ok := m.(*wire.Statement); ok {
+		if statement, ok := m.(*wire.Statement); ok && n.edge != nil {
 			n.edge.PutOff(statement)
 		}
 	default:
 		if listed, ok := m.(*wire.BackupsListed); ok && listed.Commit != (wire.Commit{}) {
 			n.host.Witness(listed.Commit) // A home that forgot the list would have a start pass over a copy.
 		}
-		n.edge.Receive(from, m)
+		n.toEdge(from, m)
 	}
 }
 
@@ -62,8 +63,8 @@ func (n *Node) hearBid(from unit.NodeID, m *wire.FounderBid) {
 	if g == nil || g.Generation() != m.Arbiter {
 		return
 	}
-	if leader, led := g.Leader(); stewardOf(g).Leading() {
-		stewardOf(g).Receive(from, m)
+	if leader, led := g.Leader(); stewards.On(g).Leading() {
+		stewards.On(g).Receive(from, m)
 	} else if led && leader != n.self && from == m.Founder.Node {
 		n.env.Send(leader, m)
 	}
@@ -86,7 +87,7 @@ func (n *Node) keepWarm() unit.Mono {
 	n.warmAt = unit.Never
 	if n.Plan().HasStewardMachines() {
 		const sighted = 2
-		machines := n.edge.Standbys()
+		machines := n.standbys()
 		if home, has := n.Plan().Home(n.self); has && !n.Plan().Nodes[n.self].StewardMachine && n.Plan().Allows(plan.GrowthFeatures) {
 			first := n.Plan().Stewards[home].Likely()[0]
 			machines = slices.DeleteFunc(slices.Clone(machines), func(id unit.NodeID) bool { return id == first })

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -33,8 +32,8 @@ var (
 // Stop begins a clean stop: the node hands over its stewards, and then closes its run. It must be
 // driven as before until Stopped.
 func (n *Node) Stop() {
-	if !n.duty.stopping {
-		n.duty.stopping, n.stopAt = true, n.clock.Mono().Add(handOverPatience)
+	if !n.stopping {
+		n.stopping, n.stopAt = true, n.clock.Mono().Add(handOverPatience)
 		n.host.Leave()
 		n.keeper.Leave()
 		n.shelf.Leave()
@@ -43,18 +42,23 @@ func (n *Node) Stop() {
 
 // StopAlone is Stop for when the whole cluster is stopping. It closes the run at once, and the
 // process may end as soon as it has synced what the node has written.
-func (n *Node) StopAlone() { n.duty.stopping, n.stopAt, n.alone = true, 0, true }
+func (n *Node) StopAlone() { n.stopping, n.stopAt, n.alone = true, 0, true }
 
 // Stopped reports whether a clean stop has nothing more to wait for.
-func (n *Node) Stopped() bool { return n.edge.Closed() || n.alone && n.edge.Sealed() }
+func (n *Node) Stopped() bool {
+	if n.edge == nil {
+		return n.closing
+	}
+	return n.edge.Closed() || n.alone && n.edge.Sealed()
+}
 
 // Unbacked returns an edge.ErrUnbacked if a stop may leave this node's disk with the only copy of a log or of older events, its own or another's, or with a vote that a steward needs.
 func (n *Node) Unbacked() error {
 	if n.Plan().Nodes[n.self].State == plan.Retired { // Nothing of its own is live, and retiring has waited for its copies.
 		return nil
 	}
-	if err := n.edge.Unbacked(); err != nil {
-		return err
+	if n.edge != nil && n.edge.Unbacked() != nil {
+		return n.edge.Unbacked()
 	}
 	if owner, found := n.keeper.Orphan(n.clock.Mono()); found {
 		return fmt.Errorf("%w: it has a copy of the log of %s, which is not known to run, and that may be the last", edge.ErrUnbacked, n.Plan().Nodes[owner].Name)
@@ -69,14 +73,19 @@ func (n *Node) Unbacked() error {
 }
 
 // Superseded returns an error once a later start has taken over this node. The process must then end.
-func (n *Node) Superseded() error { return cmp.Or(n.Supplanted(), n.edge.Superseded()) }
+func (n *Node) Superseded() error {
+	if err := n.Supplanted(); err != nil || n.edge == nil {
+		return err
+	}
+	return n.edge.Superseded()
+}
 
 // stop closes the run when its time has come, and returns when that will be.
 func (n *Node) stop() unit.Mono {
-	if !n.duty.stopping {
+	if !n.stopping {
 		return unit.Never
 	}
-	if n.clock.Mono() < n.stopAt && (!n.handedOver() || !n.host.Spared() || n.keeper.Calling()) {
+	if n.clock.Mono() < n.stopAt && (!n.host.HandedOver() || !n.host.Spared() || n.keeper.Calling()) {
 		return n.stopAt
 	}
 	if until := n.stopAt.Add(rejoinPatience); n.clock.Mono() < until && !n.closing && !n.alone && (n.host.Replacing() || n.shelf.Lending()) {
@@ -86,8 +95,9 @@ func (n *Node) stop() unit.Mono {
 		n.neededBy = n.host.Indispensable()
 		n.warnOfMove()
 	}
-	n.closing = true
-	n.edge.Close(n.closeBy())
+	if n.closing = true; n.edge != nil {
+		n.edge.Close(n.closeBy())
+	}
 	return unit.Never
 }
 

@@ -27,7 +27,7 @@ type twins struct {
 // showAlive tells the next few machines that this process runs, and returns when to do so again.
 func (n *Node) showAlive() unit.Mono {
 	t, p, now := &n.twins, n.Plan(), n.clock.Mono()
-	if !p.Nodes[n.self].StewardMachine || n.duty.started == 0 || !n.clock.Trusted() {
+	if !p.Nodes[n.self].StewardMachine || n.host.Started() == 0 || !n.clock.Trusted() {
 		return unit.Never
 	}
 	if now >= t.showAt {
@@ -42,7 +42,7 @@ func (n *Node) showAlive() unit.Mono {
 }
 
 func (n *Node) alive() *wire.Alive {
-	return &wire.Alive{Node: n.self, Began: n.duty.started, At: n.clock.Earliest(), Born: n.host.Born()}
+	return &wire.Alive{Node: n.self, Began: n.host.Started(), At: n.clock.Earliest(), Born: n.host.Born()}
 }
 
 // succeeds reports whether one process takes over from another. The newer disk does, since a replaced machine may boot at any time.
@@ -54,7 +54,7 @@ func succeeds(a, b *wire.Alive) bool {
 }
 
 func (n *Node) hearAlive(from unit.NodeID, m *wire.Alive) {
-	t, began := &n.twins, n.duty.started
+	t, began := &n.twins, n.host.Started()
 	switch m.Node {
 	case n.self:
 		overlaps := m.At > began && n.clock.Now().Sub(m.At).Abs() < aliveFor

@@ -14,6 +14,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/trail"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -258,7 +259,7 @@ func (n *testNode) propose() {
 
 func (n *testNode) start() {
 	c := n.c
-	origin, mark := Stayed, Unmarked
+	origin, mark := Stayed, trail.Unmarked
 	switch {
 	case n.copied:
 		origin = Foreign
@@ -267,13 +268,16 @@ func (n *testNode) start() {
 	}
 	switch {
 	case n.contradicted:
-		mark = Contradicted
+		mark = trail.Contradicts
 	case n.proven:
-		mark = Proven
+		mark = trail.Matches
+	}
+	verdict := trail.Verdict{Logs: map[disk.LogID]trail.Evidence{replicaLog: mark}}
+	if !n.used {
+		verdict.Origin = disk.Founder
 	}
 	h, err := Open(Config{
-		Self: n.id, Env: n, Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Origin: origin, Founder: !n.used,
-		Mark:       func(disk.LogID) Mark { return mark },
+		Self: n.id, Env: n, Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Origin: origin, Disk: verdict,
 		Witnessed:  func(wire.Group) wire.Witness { return wire.Witness{Entry: n.witnessed} },
 		NewMachine: func(g *Group) Machine { return &testMachine{n: n, generation: g.Generation()} },
 	}, c.plan, map[disk.LogID]disk.Contents{replicaLog: {Frames: n.frames, Damaged: n.damaged}, hostingLog: {Frames: n.hosting}}, c.now)

@@ -43,6 +43,9 @@ func (h *Host) passOn(c wire.Commit) {
 
 // Tell returns what this node's edge has witnessed since a backup was last told.
 func (h *Host) Tell(backup unit.NodeID) []wire.Commit {
+	if len(h.hearsay.untold) == 0 {
+		return nil
+	}
 	untold := h.hearsay.untold[backup]
 	delete(h.hearsay.untold, backup)
 	return untold

@@ -34,6 +34,7 @@ import (
 	"headroom/internal/core/env"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/proof"
+	"headroom/internal/core/trail"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -66,15 +67,12 @@ type Machine interface {
 
 // Config is what a Host needs from its node.
 type Config struct {
-	Self    unit.NodeID
-	Env     env.Env
-	Rand    *rand.Rand // It must differ at every start, since replica ids come from it.
-	Origin  Origin
-	Founder bool // The folder is as init made it.
-	// Declaration names the operator's word behind a PutBack. Zero names none.
-	Declaration disk.Finding
-	Boot        disk.Boot
-	Mark        func(disk.LogID) Mark // Nil means that every log is Unmarked.
+	Self   unit.NodeID
+	Env    env.Env
+	Rand   *rand.Rand // It must differ at every start, since replica ids come from it.
+	Disk   trail.Verdict
+	Origin Origin // It begins as OriginOf that, and follows the plan's trust.
+	Boot   disk.Boot
 	// Witnessed returns what this node's edge remembers of a steward, from the start of the process on. Nil remembers nothing.
 	Witnessed func(wire.Group) wire.Witness
 	// FirstSecret is what init has given the first steward machines, or zero.

@@ -7,6 +7,7 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/proof"
+	"headroom/internal/core/trail"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -69,7 +70,7 @@ func (h *Host) recoverHosting(c disk.Contents) error {
 		}
 	} else {
 		s.Returns, s.dirty = h.node(h.Self).Returns, true
-		if h.Founder && !c.Damaged {
+		if h.Disk.Origin == disk.Founder && !c.Damaged {
 			s.Born = plan.FirstFounding - 1
 		}
 	}
@@ -77,7 +78,7 @@ func (h *Host) recoverHosting(c disk.Contents) error {
 	h.recallObedience()
 	wentBack := h.Origin.copied() || h.Origin == PutBack
 	for id := range unit.StewardID(len(h.plan.Stewards)) {
-		wentBack = wentBack || h.mark(id) == Contradicted
+		wentBack = wentBack || h.mark(id) == trail.Contradicts
 		var marked Acquaintance
 		if codec.Unmarshal(h.Boot.Marks[barKey(id)], &marked) == nil {
 			h.bar(marked.Group, marked.Bar)

@@ -5,6 +5,7 @@ import (
 
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/trail"
 	"headroom/internal/core/unit"
 )
 
@@ -19,7 +20,7 @@ import (
 //
 // A bound replica has forgotten nothing, and so needs no probe. It makes one in case the operator's trust is misplaced.
 
-// Origin is what a start has found out about the node's disk, without asking any peer.
+// Origin is what the verdict on the disk means for a replica, given the plan's trust in that disk.
 type Origin uint8
 
 // The origins of a disk.
@@ -33,15 +34,18 @@ const (
 
 func (o Origin) copied() bool { return o == Overwritten || o == Foreign }
 
-// Mark is what the boot mark says of a replica's log.
-type Mark uint8
-
-// The verdicts of the boot mark.
-const (
-	Unmarked     Mark = iota
-	Proven            // The log is just as the last process of this boot left it, while that had it as Recovered.
-	Contradicted      // It lacks something that a process of this boot had saved.
-)
+// OriginOf reads a verdict.
+func OriginOf(v trail.Verdict, trust plan.Trust) Origin {
+	switch {
+	case v.Origin == disk.PutBack:
+		return PutBack
+	case v.Origin == disk.Foreign:
+		return Foreign
+	case v.Overwritten():
+		return Overwritten
+	}
+	return inPlace(trust)
+}
 
 // waitForAll is how long a bound replica tries for the answers that one which is not bound would need.
 const waitForAll = time.Second
@@ -50,30 +54,31 @@ const contradiction = "its log is older than what this boot had saved"
 
 func logOf(id unit.StewardID) disk.LogID { return disk.LogID{Kind: disk.Replica, N: uint32(id)} }
 
-func (h *Host) mark(id unit.StewardID) Mark {
-	if h.Mark == nil || h.markOutdated {
-		return Unmarked
+// mark matches if the log is just as the last process of this boot left it, while that had it as Recovered.
+func (h *Host) mark(id unit.StewardID) trail.Evidence {
+	if h.markOutdated {
+		return trail.Unmarked
 	}
-	return h.Mark(logOf(id))
+	return h.Disk.Logs[logOf(id)]
 }
 
 // A declaration stands until the node's edge has judged its log, which can take until its home is refounded. The replicas
 // obey it once, or a restart meanwhile would discard those of the stewards that have been refounded since.
 
 func (h *Host) noteObedience() {
-	if s := &h.hosting; h.Origin == PutBack && s.Obeyed != h.Declaration && h.plan.Allows(plan.GrowthFeatures) && !h.Opening() {
-		s.Obeyed, s.dirty = h.Declaration, true
+	if s := &h.hosting; h.Origin == PutBack && s.Obeyed != h.Disk.Declaration && h.plan.Allows(plan.GrowthFeatures) && !h.Opening() {
+		s.Obeyed, s.dirty = h.Disk.Declaration, true
 	}
 }
 
 func (h *Host) recallObedience() {
-	if h.Origin == PutBack && h.Declaration != 0 && h.hosting.Obeyed == h.Declaration {
-		h.Origin = InPlace(h.node(h.Self).TrustDisk)
+	if h.Origin == PutBack && h.Disk.Declaration != 0 && h.hosting.Obeyed == h.Disk.Declaration {
+		h.Origin = inPlace(h.node(h.Self).TrustDisk)
 	}
 }
 
-// InPlace is the origin of a disk against which nothing speaks.
-func InPlace(trust plan.Trust) Origin {
+// inPlace is the origin of a disk against which nothing speaks.
+func inPlace(trust plan.Trust) Origin {
 	if trust == plan.TrustAlways {
 		return Bound
 	}
@@ -83,7 +88,7 @@ func InPlace(trust plan.Trust) Origin {
 // judge decides what becomes of a replica or a tombstone that was found on disk.
 func (s *slot) judge(d *durable) {
 	h, r, last := s.host, &d.recovery, settledIn(&d.snapshot)
-	old := r.Suspicion == contradicted || h.mark(s.steward) == Contradicted
+	old := r.Suspicion == contradicted || h.mark(s.steward) == trail.Contradicts
 	switch {
 	case h.Origin == PutBack:
 		if s.disown(last); d.id != 0 {
@@ -103,7 +108,7 @@ func (s *slot) judge(d *durable) {
 		s.discard(contradiction, last)
 	case old:
 		r.Suspicion = contradicted
-	case r.Suspicion == unsuspected && h.Origin == Stayed && h.mark(s.steward) != Proven:
+	case r.Suspicion == unsuspected && h.Origin == Stayed && h.mark(s.steward) != trail.Matches:
 		r.Suspicion = unproven
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/proof"
+	"headroom/internal/core/trail"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -110,7 +111,7 @@ func (s *slot) obey(st *plan.Steward) {
 	case s.dormant != nil:
 		d := s.dormant
 		s.dormant = nil
-		s.start(d, d.recovery.Suspicion == unsuspected && s.host.mark(s.steward) == Proven)
+		s.start(d, d.recovery.Suspicion == unsuspected && s.host.mark(s.steward) == trail.Matches)
 	case s.unfounded(st) && s.host.mayFound(st):
 		s.found(st)
 	}

@@ -41,10 +41,9 @@ type Site struct {
 	Rand  *rand.Rand
 	Plan  *plan.Plan // The node's current plan.
 
-	Self       unit.NodeID
-	Features   plan.Features        // The node supports up to this version.
-	InDoubt    func() bool          // It says whether the node's own edge is in doubt. Nil means never.
-	LostBefore func(unit.Time) bool // It says whether that edge last started in doubt before a time.
+	Self     unit.NodeID
+	Features plan.Features // The node supports up to this version.
+	Edge     OwnEdge
 }
 
 // Steward is one replica's state machine.

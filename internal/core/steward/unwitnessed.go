@@ -13,14 +13,22 @@ import (
 // group gains no member. So the state needs no record: it lasts through restarts, and no other leader can follow.
 // See journal/bugs/cluster-of-one-is-put-back.md.
 
+// OwnEdge is the state of the edge on the stewards' node. It is zero on a steward machine.
+type OwnEdge struct {
+	InDoubt bool      // A reservation that it knows nothing of may still be live.
+	BrokeAt unit.Time // Its last break was then. Zero if that is not known.
+}
+
+func (e OwnEdge) lostBefore(t unit.Time) bool { return e.BrokeAt != 0 && e.BrokeAt < t }
+
 // Unwitnessed reports whether the ledger is in that state. A steward that was refounded during the doubt, or on one edge of many, is not.
 func (s *Steward) Unwitnessed() bool { return s.site.unwitnessed(s.group, s.committed) }
 
 func (s *Site) unwitnessed(g Group, books *ledger.Ledger) bool {
-	if s.InDoubt == nil || !s.InDoubt() || s.Plan.Nodes[s.Self].StewardMachine || !slices.Equal(g.Voters(), []unit.NodeID{s.Self}) {
+	if !s.Edge.InDoubt || !slices.Equal(g.Voters(), []unit.NodeID{s.Self}) {
 		return false
 	}
-	return g.Generation() == 0 || !s.LostBefore(s.Plan.Stewards[g.ID()].FoundedAt) &&
+	return g.Generation() == 0 || !s.Edge.lostBefore(s.Plan.Stewards[g.ID()].FoundedAt) &&
 		!slices.ContainsFunc(books.Accounts, func(a *ledger.Account) bool { return s.otherEdge(a.Node) }) &&
 		!slices.ContainsFunc(books.Fences, func(f *ledger.Fence) bool { return s.otherEdge(f.Node) })
 }

@@ -3,7 +3,6 @@ package trail
 
 import (
 	"encoding/binary"
-	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -197,12 +196,6 @@ func (t *Trail) publish(id disk.LogID, k *track) {
 		t.scratch = binary.LittleEndian.AppendUint64(append(t.scratch, byte(p.evidence)), p.digest)
 	}
 	t.Remember(id, t.scratch)
-}
-
-// FoundUnchanged reports whether the mark knew of the logs when this process started, and contradicted none.
-func (t *Trail) FoundUnchanged() bool {
-	found := slices.Collect(maps.Values(t.found))
-	return slices.Contains(found, Matches) && !slices.Contains(found, Contradicts)
 }
 
 // Recall returns an entry of the boot mark, or the zero value if there is none.

@@ -97,7 +97,7 @@ var recoveryBugs = []bug{
 	{"a replica votes before it has probed", check.LedgersDiffer, "TestASnapshotFromBeforeTheSecondMemberJoinedDoesNotLeadAlone",
 		"replica/slot.go", "s.arrived = false", "if s.arrived = false; BUG { g.probe.end(VoteFloor{}) }"},
 	{"a contradicted replica is believed", check.LedgersDiffer, "TestAFleetPutBackWithinOneBootAdmitsNothingTwice",
-		"replica/origin.go", "h.mark(s.steward) == Contradicted", "!BUG && h.mark(s.steward) == Contradicted"},
+		"replica/origin.go", "h.mark(s.steward) == trail.Contradicts", "!BUG && h.mark(s.steward) == trail.Contradicts"},
 	{"a contradicted replica is believed", "", "",
 		"replica/aside.go", "h.forgetAge()", "if BUG { return }\nh.forgetAge()"},
 	{"a contradicted replica is believed", "", "",

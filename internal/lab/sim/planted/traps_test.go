@@ -61,5 +61,5 @@ var trapBugs = []bug{
 	{"a cursor from the tail goes on", check.BadEvents, byChaos,
 		"edge/events/streams.go", "EndOf(stream uint64) uint64 {", "EndOf(stream uint64) uint64 {\nif BUG { return h.Next }"},
 	{"a node answers pings only once its edge has started", check.Stuck, byChaos,
-		"node/node.go", "n.env.Send(from, n.pong(m))", "if BUG && !n.edge.Judged() { return }\nn.env.Send(from, n.pong(m))"},
+		"node/node.go", "n.env.Send(from, n.pong(m))", "if BUG && n.edge != nil && !n.edge.Judged() { return }\nn.env.Send(from, n.pong(m))"},
 }

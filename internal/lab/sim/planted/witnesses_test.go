@@ -5,7 +5,7 @@ import "headroom/internal/lab/sim/check"
 // These break the rules by which backups, stewards and operators bear witness to an edge's past.
 var witnessBugs = []bug{
 	{"a held lock is no evidence", check.UnbackedQuota, "TestASecondProcessOnOneMachineDoesNotResumeTheRun",
-		"edge/runner.go", "Contested: c.Boot.Contested", "Contested: !BUG && c.Boot.Contested"},
+		"edge/runner.go", "Contested: c.Disk.Contested", "Contested: !BUG && c.Disk.Contested"},
 	{"trust_disk: false is ignored", check.UnbackedQuota, "TestACloneFencesItsOriginal",
 		"edge/start/disk.go", "case plan.TrustNever:", "case plan.TrustNever:\nif BUG { return \"\" }"},
 	{"a start forgets the evidence against its log", check.UnbackedQuota, "TestTheBootMarkRemembersThatALogWasFoundShort",
@@ -79,7 +79,7 @@ var clockBugs = []bug{
 	{"clocks that have leapt bound the lead", check.UnbackedQuota, "TestClocksThatLeapTogetherEndNothingThatAFastEdgeHasStated",
 		"edge/store/due.go", "lead = max(lead, clock.MaxLead)", "if !BUG { lead = max(lead, clock.MaxLead) }"},
 	{"an untrusted process leaves the last memo", check.Shortened, "TestAFreezeThatOneProcessSawBindsTheNext",
-		"edge/runner.go", "r.clock = clock.Resume(now, own.Watermark, r.memo, c.Rand)", "if r.clock = clock.Resume(now, own.Watermark, r.memo, c.Rand); BUG { r.memo = clock.Memo{} }"},
+		"node/roles.go", "n.clock = clock.Resume(now, floor, n.memo, c.Rand)", "if n.clock = clock.Resume(now, floor, n.memo, c.Rand); BUG { n.memo = clock.Memo{} }"},
 	{"the memo lags a wall clock that was set back", check.Shortened, "TestAWallClockThatWasSetBackHidesNoFreezeFromTheNextProcess",
 		"clock/memo.go", "c.memo.Lowest.Sub(c.lowest) > creep", "!BUG && c.memo.Lowest.Sub(c.lowest) > creep"},
 	{"replies from before a freeze confirm the time", check.Shortened, "TestRepliesFromBeforeAFreezeConfirmNoWallClock",
@@ -103,7 +103,7 @@ var clockBugs = []bug{
 	{"a horizon is counted from the answer", check.Outlasts, "TestAnEdgeCountsAHorizonOnItsOwnStopwatch",
 		"edge/quota/horizon.go", "asked := max(p.checkInAt, a.end.AskedAt())", "asked := max(p.checkInAt, a.end.AskedAt()); if BUG { asked = q.clock.Mono() }"},
 	{"a start leaves a time that no log has heard of", check.UnbackedQuota, "TestACrashDuringAStartForgetsNoLeap",
-		"edge/runner.go", "saved := r.idle() ||", "saved := BUG || r.idle() ||"},
+		"edge/runner.go", "r.timeSaved = r.clock.Count()", "r.timeSaved = BUG || r.clock.Count()"},
 	{"a battery clock goes with the disk", check.EndedEarly, "TestAnotherMachinesBatteryClockMeasuresNothing",
 		"clock/battery.go", "return s.Reading.Stopwatch == battery", "return !BUG && s.Reading.Stopwatch == battery"},
 	{"any stopwatch measures a gap", check.UnbackedQuota, byChaos,
