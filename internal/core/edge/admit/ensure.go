@@ -132,14 +132,11 @@ func (d *Desk) listRaises(r *call.Request, k book.Key, old *book.Entry) []choice
 		if c.Route != d.Router.RouteOf(old) || string(c.Text) != string(d.Text(k)) || c.Rate < old.Rate {
 			continue
 		}
-		own := c.Rate == old.Rate
-		choices[kept], choices[i] = choices[i], choices[kept] // Each keeps buffers of its own.
-		if kept++; own {
-			if kept == 1 {
-				return nil
-			}
-			break // It comes last, so that the better ones have their quota fetched.
+		if c.Rate == old.Rate {
+			break
 		}
+		choices[kept], choices[i] = choices[i], choices[kept] // Each keeps buffers of its own.
+		kept++
 	}
 	return choices[:kept]
 }

@@ -116,6 +116,9 @@ func newTrial(seed uint64, trace io.Writer) *trial {
 	if t.drawsOutages(seed) {
 		t.features |= outages
 	}
+	if drawsBoxes(seed) {
+		t.features |= boxes
+	}
 	if t.drawsShortTTL(seed) {
 		t.features |= shortTTL
 	}

@@ -27,6 +27,9 @@ func (t *trial) startClients() {
 	if t.uses(batches) {
 		t.startBatches()
 	}
+	if t.uses(boxes) {
+		t.startBoxes()
+	}
 	t.every(t.millis(8, 15, 25, 50), &t.quiet, func() {
 		m := t.Machines[pick(r, t.hot, t.hot, t.anyEdge())]
 		if t.chance(0.3) {

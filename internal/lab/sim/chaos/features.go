@@ -30,6 +30,7 @@ const (
 	batches
 	mixedReleases
 	outages  // See drawsOutages.
+	boxes    // See drawsBoxes.
 	shortTTL // See drawsShortTTL.
 )
 

@@ -35,6 +35,28 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 	case a.Waited:
 		c.Counts.Waits++
 	}
+	settled := a.Outcome != call.Unavailable
+	if o.Op == call.Ensure {
+		settled = c.ensured(o, a)
+	} else {
+		c.weigh(o, a)
+	}
+	c.checkTail(o, a)
+	if settled && !o.endedNamed {
+		r.open = slices.DeleteFunc(r.open, func(other *op) bool { return other == o })
+	}
+	c.recount(r)
+	for _, twin := range r.keptTwins() {
+		c.recount(twin)
+	}
+	if a.Outcome != call.Unavailable && a.Outcome != call.Invalid { // A run that a later one has left behind still says these.
+		r.keepVersion(o.process)
+	}
+}
+
+// weigh holds the answer to any other request than an Ensure against its id's record.
+func (c *Checker) weigh(o *op, a *call.Answer) {
+	r := o.about
 	switch a.Outcome {
 	case call.OK:
 		c.succeeded(o, a)
@@ -56,17 +78,6 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 		if !slices.ContainsFunc(o.decidedUnder(), r.onFormerLink) {
 			c.Fail(EndedEarly, "%s on n%d cannot be changed, though its links are on the edge's paths", r.id, o.edge.id)
 		}
-	}
-	c.checkTail(o, a)
-	if a.Outcome != call.Unavailable && !o.endedNamed {
-		r.open = slices.DeleteFunc(r.open, func(other *op) bool { return other == o })
-	}
-	c.recount(r)
-	for _, twin := range r.keptTwins() {
-		c.recount(twin)
-	}
-	if a.Outcome != call.Unavailable && a.Outcome != call.Invalid { // A run that a later one has left behind still says these.
-		r.keepVersion(o.process)
 	}
 }
 
@@ -125,6 +136,9 @@ func (c *Checker) succeeded(o *op, a *call.Answer) {
 	switch o.Op {
 	case call.Release:
 		c.Counts.Releases++
+		if o.Sequence != 0 && !r.releasedInOrder(o) {
+			return
+		}
 		c.releaseLost(o)
 		if o.endedNamed = o.mayMissHolder(); o.endedNamed || o.sparesHolder() {
 			return
@@ -202,6 +216,9 @@ func (c *Checker) missing(o *op, r *reservation, how string) {
 
 // present handles an answer that shows the id as live.
 func (c *Checker) present(o *op, r *reservation, got *call.Reservation) {
+	if r.wishes.top != 0 {
+		c.followWishes(o, r, got)
+	}
 	switch {
 	case r.ended != nil && r.ended.order < o.order:
 		c.Fail(Revived, "%s on n%d reads as live after request %.0f showed it ended", r.id, o.edge.id, r.ended.order)
@@ -219,7 +236,7 @@ func (c *Checker) present(o *op, r *reservation, got *call.Reservation) {
 	}
 }
 
-func (o *op) mayAdmit() bool { return o.Op == call.Reserve && !o.refused }
+func (o *op) mayAdmit() bool { return o.mayAct(call.Reserve) && !o.refused }
 
 // restate checks a reservation against the changes that may have been made, and records it.
 func (c *Checker) restate(o *op, r *reservation, got *call.Reservation) {
@@ -246,18 +263,18 @@ func (c *Checker) expiryRange(o *op, r *reservation) (earliest, latest unit.Time
 		earliest, latest = k.expires, k.expires
 	}
 	for _, change := range r.open {
-		made := change.Op == call.Reserve && r.claim == nil
+		made := change.mayAct(call.Reserve) && r.claim == nil
 		if change.order > o.order {
 			continue
 		}
 		if made {
 			earliest = min(earliest, change.earliest())
 		}
-		if made || change.Op == call.Extend {
+		if made || change.mayAct(call.Extend) {
 			latest = max(latest, change.latest(c.world.Time()))
 		}
 	}
-	if o.Op == call.Extend {
+	if o.Op == call.Extend || o.renews {
 		earliest = max(earliest, o.earliest())
 	}
 	return earliest, latest
@@ -272,8 +289,8 @@ func (c *Checker) possible(o *op, r *reservation, shown *charge, got *call.Reser
 		rest = c.sameClass(k.class, shown.class) && k.owner == got.Owner
 	}
 	for _, change := range r.open {
-		made := change.Op == call.Reserve && r.claim == nil
-		if change.order > o.order || !made && change.Op != call.Modify {
+		made := change.mayAct(call.Reserve) && r.claim == nil
+		if change.order > o.order || !made && !change.mayAct(call.Modify) {
 			continue
 		}
 		rest = rest || made && c.sameClass(change.Class, shown.class) && change.Owner == got.Owner

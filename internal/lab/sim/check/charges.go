@@ -42,7 +42,7 @@ func (c *Checker) sure(r *reservation) charge {
 	sure := k.charge
 	sure.within(c.routesSince(r.in.edge, k.path, k.plan))
 	for _, o := range r.open {
-		if o.Op != call.Modify {
+		if !o.mayAct(call.Modify) {
 			continue
 		}
 		sure.narrow(o)

@@ -137,4 +137,4 @@ func (c *Checker) startsWith(limit *plan.Limit, n *need) bool {
 	return slices.ContainsFunc(all[at].charges, enough)
 }
 
-func admits(o *op) bool { return o.Op == call.Reserve || o.Op == call.Extend || o.Op == call.Modify }
+func admits(o *op) bool { return o.mayAct(call.Reserve) || o.Op == call.Extend || o.Op == call.Modify }

@@ -42,6 +42,8 @@ type op struct {
 	void       bool          // its answer says that it changed nothing
 	refused    bool          // a later Reserve of its id has been told that no attempt holds anything
 	endedNamed bool          // see mayMissHolder
+	highest    bool          // No higher sequence had been offered to its id.
+	renews     bool          // It is an Ensure that was admitted.
 	waited     bool          // it may have been decided under a later plan than its first
 	down       []unit.LinkID // the links that the edge knew to be down
 	about      *reservation  // nil for List and ListEvents
@@ -121,11 +123,13 @@ type knowledge struct {
 	released bool
 	endedAt  unit.Time // no later than it ended
 
+	wishes wishes
+
 	over []call.Revision // Each is of a reservation that has ended for good, although its id may be used again.
 }
 
 func (r *reservation) mayBe(kind call.Op, before turn) bool {
-	return slices.ContainsFunc(r.open, func(o *op) bool { return o.Op == kind && o.order < before })
+	return slices.ContainsFunc(r.open, func(o *op) bool { return o.mayAct(kind) && o.order < before })
 }
 
 // Submitted notes that a process is taking a request, and returns its ticket.
@@ -165,6 +169,9 @@ func (c *Checker) offer(o *op, r *reservation) {
 	case o.Op == call.Reserve && r.deadLongEnough(o.at.Add(o.Wait)):
 		c.count(o.edge, cmp.Or(r.claim, new(claim)), charge{})
 		r.knowledge = knowledge{over: r.overBy(o.at)}
+	}
+	if o.Sequence != 0 {
+		r.offerSequence(o)
 	}
 	c.mayEndTwins(o, r)
 	r.open, r.changes = append(r.open, o), append(r.changes, o)
@@ -207,7 +214,7 @@ func (r *reservation) deadLongEnough(now unit.Time) bool {
 }
 
 func (c *Checker) choicesOf(o *op) (choices []choice) {
-	if o.Op != call.Reserve && o.Op != call.Modify {
+	if !o.mayAct(call.Reserve) && o.Op != call.Modify {
 		return nil
 	}
 	options := o.Options

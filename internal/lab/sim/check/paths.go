@@ -145,10 +145,10 @@ func (c *Checker) leadsTo(o *op, r *reservation, p *plan.Plan, got *call.Reserva
 		return true
 	}
 	reaches := func(change *op) bool { return got.Expires <= change.latest(c.world.Time()) }
-	extended := slices.ContainsFunc(r.open, func(change *op) bool { return change.Op == call.Extend && change.order <= o.order && reaches(change) })
+	extended := slices.ContainsFunc(r.open, func(change *op) bool { return change.mayAct(call.Extend) && change.order <= o.order && reaches(change) })
 	return slices.ContainsFunc(r.open, func(change *op) bool {
-		made := change.Op == call.Reserve && r.claim == nil && got.Expires >= change.earliest() && (reaches(change) || extended)
-		return change.order <= o.order && (made || change.Op == call.Modify) &&
+		made := change.mayAct(call.Reserve) && r.claim == nil && got.Expires >= change.earliest() && (reaches(change) || extended)
+		return change.order <= o.order && (made || change.mayAct(call.Modify)) &&
 			slices.ContainsFunc(change.choices, func(to choice) bool { return from(to, change.ticket, change.takenUnder) })
 	})
 }

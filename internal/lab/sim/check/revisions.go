@@ -16,7 +16,7 @@ func (c *Checker) checkRevision(o *op, r *reservation, got *call.Reservation) {
 		return
 	}
 	mayApply := func(change *op) bool {
-		return change.Op == call.Modify && (change.Revision == 0 || !change.Revision.Before(k.revision))
+		return change.mayAct(call.Modify) && (change.Revision == 0 || !change.Revision.Before(k.revision))
 	}
 	if !k.revision.Before(got.Revision) || !slices.ContainsFunc(r.open, mayApply) {
 		c.Fail(Undone, "%s on n%d was at revision %d, and with no Modify of that or a later one reads as %+v", r.id, o.edge.id, k.revision, *got)

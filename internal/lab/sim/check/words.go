@@ -64,7 +64,7 @@ func (c *Checker) takeUp(r *reservation) {
 
 // mayEndTwins stops counting them for as long as a request may have ended or changed the reservation.
 func (c *Checker) mayEndTwins(o *op, r *reservation) {
-	if o.Op != call.Release && o.Op != call.Modify {
+	if o.Op != call.Release && !o.mayAct(call.Modify) {
 		return
 	}
 	for _, twin := range r.keptTwins() {

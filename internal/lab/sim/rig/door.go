@@ -58,6 +58,10 @@ func forChecker(r call.Request) call.Request {
 // named returns an answer whose ids and groups have their names.
 func named(a call.Answer) *call.Answer {
 	name := func(r *call.Reservation) { r.ID, r.Group = NameIn(r.Tenant, r.ID), NameIn(r.Tenant, r.Group) }
+	if a.Standing != nil {
+		a.Standing = new(*a.Standing)
+		name(a.Standing)
+	}
 	if name(&a.Reservation); a.Page != nil {
 		for i := range a.Page.Reservations {
 			name(&a.Page.Reservations[i])
@@ -126,10 +130,10 @@ func (c *Cluster) AskAtomically(m *world.Machine, parts []call.Request, wait tim
 }
 
 // claimOf returns what the answer to a batch says of one part's id. A part that fails after another of its id
-// speaks only of what that one would have made of it.
+// speaks only of what that one would have made of it, and an Ensure that fails records nothing.
 func claimOf(a *call.Answer, parts []call.Request, i int) *call.Answer {
 	follows := slices.ContainsFunc(parts[:i], func(r call.Request) bool { return r.ID == parts[i].ID })
-	if failed := a.Page != nil && a.Outcome != call.OK; failed && (follows || a.Part(i).Outcome == call.Aborted) {
+	if failed := a.Page != nil && a.Outcome != call.OK; failed && (follows || parts[i].Op == call.Ensure || a.Part(i).Outcome == call.Aborted) {
 		return &call.Answer{Outcome: call.Invalid, Waited: a.Waited}
 	}
 	return a.Part(i)

@@ -1,0 +1,291 @@
+package edge_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+func wish(sequence call.Sequence, path string, rate unit.Kbps, edits ...func(*call.Request)) call.Request {
+	r := call.Request{Op: call.Ensure, ID: "box", Sequence: sequence, Path: path, Rate: rate, TTL: 90 * time.Second, Wait: time.Second}
+	for _, edit := range edits {
+		edit(&r)
+	}
+	return r
+}
+
+func hasty(r *call.Request) { r.Wait = 0 }
+
+func switchOff(sequence call.Sequence) call.Request {
+	return call.Request{Op: call.Release, ID: "box", Sequence: sequence}
+}
+
+func (c *cluster) expectOvertaken(r call.Request, by call.Sequence, live bool) {
+	c.t.Helper()
+	if a := c.expect(call.Overtaken, r); a.Sequence != by || (a.Standing != nil) != live {
+		c.t.Fatalf("sequence %d is answered %+v; want it outdated by %d, and live to be %t", r.Sequence, a, by, live)
+	}
+}
+
+func TestEnsureAdmitsRenewsAndChangesWithOneEventEach(t *testing.T) {
+	c := newCluster(t, network{})
+	first := c.atOnce(0, wish(1, "bare", 8*mbps, inGroup("one")))
+	c.Run(time.Second)
+	renewed := c.atOnce(0, wish(1, "bare", 8*mbps, inGroup("one")))
+	c.Run(time.Second)
+	changed := c.atOnce(0, wish(2, "alt", 3*mbps))
+	if renewed.Revision != first.Revision || renewed.Expires <= first.Expires {
+		t.Errorf("%+v is renewed as %+v", first, renewed)
+	}
+	if !changed.Revision.SameLife(first.Revision) || !first.Revision.Before(changed.Revision) || changed.Group != "" || changed.Expires <= renewed.Expires {
+		t.Errorf("%+v is changed to %+v", renewed, changed)
+	}
+	if brief := c.atOnce(0, wish(3, "alt", 2*mbps, lasting(time.Second))); brief.Expires != changed.Expires {
+		t.Errorf("the expiry has moved by %v", brief.Expires.Sub(changed.Expires))
+	}
+	c.uses(0, 0, 0, 2*mbps)
+	if events, _ := c.events(call.EventCursor{}); len(events) != 4 {
+		t.Errorf("the events are %+v", events)
+	}
+}
+
+func TestOfQuickChannelChangesTheLastWinsInAnyOrder(t *testing.T) {
+	channels := []string{1: "one", 2: "two", 3: "three"}
+	for _, order := range [][]call.Sequence{{1, 2, 3}, {1, 3, 2}, {2, 1, 3}, {2, 3, 1}, {3, 1, 2}, {3, 2, 1}} {
+		c := newCluster(t, network{})
+		var changes []call.Request
+		for _, s := range order {
+			changes = append(changes, wish(s, "bare", 600*mbps, inGroup(channels[s]))) // Each has to wait for quota.
+		}
+		answers := c.askAll(0, changes...)
+		if last := answers[slices.Index(order, 3)]; last.Outcome != call.OK || c.get(0, "box").Group != "three" {
+			t.Errorf("in the order %v the answers are %+v", order, answers)
+		}
+	}
+}
+
+func TestARejectedChangeRenewsTheOldTermsAndItsRepeatMovesNothing(t *testing.T) {
+	c := newCluster(t, network{})
+	old := c.atOnce(0, wish(1, "bare", 8*mbps))
+	others, _ := c.fill(0, "alt", 100*mbps)
+	change := wish(5, "alt", 200*mbps)
+	for _, reason := range []call.Reason{call.LinkFull, call.RejectedBefore} {
+		c.Run(time.Second)
+		a := c.expect(call.Rejected, change)
+		if a.Reason != reason || a.Standing == nil || a.Standing.Revision != old.Revision || a.Standing.Expires <= old.Expires || a.Left < 89*time.Second {
+			t.Fatalf("%+v is left as %+v by %+v", old, a.Standing, a)
+		}
+		old = *a.Standing
+		c.release(0, others...)
+	}
+	c.expectOvertaken(wish(4, "bare", mbps), 5, true)
+	c.expect(call.Exists, wish(5, "alt", mbps))
+	c.Run(2 * time.Second)
+	c.expect(call.OK, wish(6, "alt", 200*mbps))
+}
+
+func TestARepeatRaisesAnAdaptiveStreamButNeverMovesIt(t *testing.T) {
+	c := newCluster(t, network{})
+	adaptive := wish(1, "bare", 0, hasty, atRates(600*mbps, 1))
+	adaptive.Options = slices.Insert(adaptive.Options, 0, call.Option{Path: "alt", Rate: 700 * mbps}, call.Option{Rate: 650 * mbps, Group: "hd"})
+	c.must(0, c.reserve("bare", mbps))
+	if low := c.atOnce(0, adaptive); low.Rate != 1 {
+		t.Fatalf("it begins as %+v", low)
+	}
+	c.Run(time.Minute) // The quota that the first call fetched has gone back.
+	if low := c.atOnce(0, adaptive); low.Rate != 1 {
+		t.Fatalf("with no quota it is raised to %+v", low)
+	}
+	c.Run(50 * time.Millisecond)
+	if raised := c.atOnce(0, adaptive); raised.Rate != 600*mbps || raised.Path != "bare" || raised.Group != "" {
+		t.Errorf("it goes on as %+v", raised)
+	}
+}
+
+func TestALiveIDIsRenewedBeforeItWaits(t *testing.T) {
+	c := newCluster(t, network{})
+	old := c.atOnce(0, wish(1, "bare", mbps))
+	c.Run(time.Second)
+	answers := c.askAll(0, wish(3, "alt", 600*mbps), call.Request{Op: call.Get, ID: "box"}, wish(2, "bare", 2*mbps), switchOff(2))
+	if read := answers[1].Reservation; read.Path != "bare" || read.Expires <= old.Expires {
+		t.Errorf("while it waits it reads as %+v", read)
+	}
+	if a := answers[0]; a.Outcome != call.OK || !a.Waited || answers[2].Outcome != call.Overtaken {
+		t.Errorf("lower sequences have ended its wait: %+v", answers)
+	}
+}
+
+func TestAReleaseEndsAWaitWhichThenTakesNothing(t *testing.T) {
+	c := newCluster(t, network{})
+	if answers := c.askAll(0, wish(1, "bare", 600*mbps), switchOff(1)); answers[0].Outcome != call.Overtaken {
+		t.Errorf("the answers are %+v", answers)
+	}
+	c.Run(2 * time.Second)
+	c.uses(0, 0, 0, 0)
+}
+
+func TestSequencesOutlastRestartsCompactionsAndLostDisks(t *testing.T) {
+	named := func(id string, r call.Request) call.Request { r.ID = id; return r }
+	compact := func(c *cluster) {
+		for !c.compacting() {
+			c.restateOften()
+		}
+		for c.compacting() {
+			c.restateOften()
+		}
+		c.reboot()
+	}
+	for name, fault := range map[string]func(*cluster){"none": func(*cluster) {}, "a reboot": (*cluster).reboot, "a compaction": compact, "a lost disk": func(c *cluster) { c.wipe(0); c.reboot() }} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, network{})
+			for _, id := range []string{"live", "refused", "released"} {
+				c.atOnce(0, named(id, wish(4, "bare", mbps)))
+			}
+			c.atOnce(0, named("live", wish(5, "bare", mbps, lasting(time.Second)))) // It changes only the sequence.
+			c.expect(call.Rejected, named("refused", wish(5, "bare", 2000*mbps)))
+			c.expect(call.OK, named("released", switchOff(5)))
+			c.expect(call.Rejected, named("rejected", wish(5, "bare", 2000*mbps)))
+			c.atOnce(0, named("expired", wish(5, "bare", mbps, lasting(time.Second))))
+			c.Run(2 * time.Second)
+
+			fault(c)
+			for id, live := range map[string]bool{"live": true, "refused": true, "released": false, "rejected": false, "expired": false} {
+				c.expectOvertaken(named(id, wish(4, "bare", mbps)), 5, live)
+			}
+			c.expectOvertaken(named("released", wish(5, "bare", mbps)), 5, false)
+			c.expect(call.Exists, named("rejected", wish(5, "bare", mbps)))
+			c.atOnce(0, named("expired", wish(5, "bare", mbps, lasting(time.Second))))
+			c.atOnce(0, named("released", wish(6, "bare", mbps)))
+		})
+	}
+}
+
+// restateOften makes the log longer, and leaves it with little that lasts.
+func (c *cluster) restateOften() {
+	renewals := make([]call.Request, 200)
+	for i := range renewals {
+		renewals[i] = call.Request{Op: call.Ensure, ID: "churn", Sequence: call.Sequence(c.Time()) + call.Sequence(i), Path: "bare", Rate: 1, TTL: time.Second}
+	}
+	c.askAll(0, renewals...)
+}
+
+func TestAnIDIsForgottenAMinuteAfterItsRelease(t *testing.T) {
+	c := newCluster(t, network{})
+	c.expect(call.OK, switchOff(5))
+	c.Run(call.DeadTime - time.Second)
+	c.expectOvertaken(wish(1, "bare", mbps), 5, false)
+	c.Run(3 * time.Second)
+	c.atOnce(0, wish(1, "bare", mbps))
+}
+
+func TestAnIDThatIsUsedAgainAtOnceGetsARevisionOfItsOwn(t *testing.T) {
+	c := newCluster(t, network{})
+	c.must(0, c.reserve("bare", mbps))
+	answers := c.askAll(0, wish(1, "bare", 1), switchOff(1), wish(2, "bare", 1), switchOff(2), wish(3, "bare", 1))
+	for _, earlier := range []call.Answer{answers[0], answers[2]} {
+		c.expect(call.OK, call.Request{Op: call.Release, ID: "box", Revision: earlier.Reservation.Revision})
+	}
+	c.expect(call.OK, switchOff(2))
+	if got := c.get(0, "box"); got.Revision != answers[4].Reservation.Revision {
+		t.Errorf("it reads as %+v", got)
+	}
+}
+
+// An expired reservation keeps its room for a moment, in case the edge's clock is ahead.
+func TestAnIDIsAdmittedAgainAtAnyMomentAfterItsExpiry(t *testing.T) {
+	c := newCluster(t, network{})
+	whole := wish(1, "bare", 900*mbps, lasting(time.Second))
+	held := c.atOnce(0, whole)
+	for _, late := range []time.Duration{2 * time.Millisecond, 5 * time.Millisecond, 20 * time.Millisecond, 300 * time.Millisecond} {
+		c.Run(held.Expires.Add(late).Sub(c.node(0).Edge().Clock.Now))
+		next := c.atOnce(0, whole)
+		if next.Revision.SameLife(held.Revision) {
+			t.Errorf("%v after its expiry it is revived", late)
+		}
+		held = next
+		c.uses(0, 0, 900*mbps, 0)
+	}
+}
+
+func TestEnsureAndTheOtherCallsKeepToTheirOwnIDs(t *testing.T) {
+	c := newCluster(t, network{classes: "[{id: call}, {id: tv}]"})
+	reserve := func(r *call.Request) { r.Op, r.Sequence = call.Reserve, 0 }
+	c.expect(call.Rejected, wish(1, "bare", 2000*mbps))
+	c.atOnce(0, wish(0, "bare", mbps, reserve)) // A rejection does not end the id.
+	c.expect(call.Exists, wish(2, "bare", mbps))
+	c.expect(call.OK, switchOff(2))
+	c.expect(call.Ended, wish(0, "bare", mbps, reserve))
+
+	c.atOnce(0, wish(3, "bare", mbps))
+	c.expect(call.Exists, wish(0, "bare", mbps, reserve))
+	c.expect(call.Exists, wish(4, "bare", mbps, inClass("call")))
+	c.expect(call.Exists, wish(4, "bare", mbps, ownedBy("next door")))
+	c.atOnce(0, wish(4, "bare", mbps, inClass("tv")))
+	c.expect(call.OK, switchOff(0))
+	c.reboot()
+	c.expect(call.Ended, wish(5, "bare", mbps))
+}
+
+func TestAnEnsureMustStateAllOfItsTerms(t *testing.T) {
+	c := newCluster(t, network{})
+	c.atOnce(0, wish(1, "bare", mbps))
+	withRevision := switchOff(2)
+	withRevision.Revision = 7
+	for _, r := range []call.Request{
+		wish(0, "bare", mbps), wish(9, "", mbps), wish(9, "bare", 0), wish(9, "bare", 0, atRates(mbps, 0)), wish(9, "nowhere", mbps),
+		wish(9, "bare", mbps, lasting(0)), wish(9, "bare", mbps, lasting(3*hour)), withRevision,
+	} {
+		c.expect(call.Invalid, r)
+	}
+	c.atOnce(0, wish(1, "bare", mbps))
+}
+
+func TestAnAtomicBatchThatFailsRecordsNoSequence(t *testing.T) {
+	c := newCluster(t, network{})
+	old := c.atOnce(0, wish(1, "bare", mbps))
+	c.Run(time.Second)
+	c.expectParts(atomically(wish(2, "bare", 2*mbps), c.reserve("alt", 2000*mbps)), call.Aborted, call.Rejected)
+	c.expectParts(atomically(switchOff(2), wish(2, "bare", mbps)), call.Aborted, call.Overtaken)
+	if got := c.get(0, "box"); got.Revision != old.Revision || got.Expires != old.Expires {
+		t.Errorf("%+v reads as %+v", old, got)
+	}
+	c.atOnce(0, wish(1, "bare", mbps))
+	c.expectParts(patiently(atomically(switchOff(1), wish(2, "alt", mbps), wish(3, "alt", mbps))), call.OK, call.OK, call.OK)
+	c.reboot()
+	c.expectOvertaken(wish(2, "alt", mbps), 3, true)
+}
+
+func TestAnEnsureGivesWayAsAnExtendDoesUnlessItLeavesTheLink(t *testing.T) {
+	c := newCluster(t, network{})
+	old := c.atOnce(0, wish(1, "bare", 600*mbps))
+	c.apply(network{main: "100Mbps"})
+	c.Run(5 * time.Second)
+	for _, r := range []call.Request{wish(1, "bare", 600*mbps), wish(2, "bare", 600*mbps, inGroup("other")), wish(3, "bare", 500*mbps)} {
+		if a := c.expect(call.Rejected, r); a.Standing == nil || a.Standing.Expires != old.Expires || a.Standing.Revision != old.Revision {
+			t.Fatalf("sequence %d leaves %+v as %+v", r.Sequence, old, a.Standing)
+		}
+	}
+	if moved := c.atOnce(0, wish(4, "alt", 500*mbps)); moved.Expires <= old.Expires {
+		t.Errorf("it has moved as %+v", moved)
+	}
+}
+
+func TestAnEnsureNeedsNoDateAfterALostDisk(t *testing.T) {
+	c := newCluster(t, network{})
+	c.loseDiskAfter(func() call.Reservation { return c.atOnce(0, wish(1, "bare", mbps, hasty)) })
+	c.atOnce(0, wish(1, "bare", mbps))
+	if a := c.expect(call.Rejected, wish(2, "bare", 2000*mbps)); !a.EarlierMayBeLive() {
+		t.Errorf("a fenced edge answers %+v", a)
+	}
+}
+
+func TestSequencesAreRefusedUntilEveryNodeCanReadThem(t *testing.T) {
+	c := foundClusterAt(t, plan.BaseFeatures, network{}.parse(t), 0, 1)
+	c.expect(call.Unsupported, wish(1, "bare", mbps))
+	c.expect(call.Unsupported, switchOff(1))
+	c.uses(0, 0, 0, 0)
+}
