@@ -16,7 +16,7 @@ import (
 // OperationError is the failure of an atomic batch's operation, for which no other took effect either.
 type OperationError struct {
 	Index int   // The first operation has 0.
-	Err   error // This is a *RejectedError or a gRPC status error.
+	Err   error // This is a *RejectedError, an *OutdatedError or a gRPC status error.
 }
 
 func (e *OperationError) Error() string {
@@ -35,6 +35,8 @@ func AtomicError(results []*v1.Result) error {
 		switch {
 		case r.GetRejected() != nil:
 			return &OperationError{i, rejectedError(r.GetRejected())}
+		case r.Sequence != nil:
+			return &OperationError{i, &OutdatedError{r.GetSequence(), standingIn(r)}}
 		case r.GetOutdated():
 			return remarkedError{errOutdated, fmt.Sprintf(" (operation %d, beside which the rest of the batch took effect)", i+1)}
 		case r.GetError() == nil:

@@ -37,6 +37,7 @@ type Directory struct {
 	classes             []string
 	abandoned           []*v1.AbandonedEdge
 	listsAbandoned      bool
+	servesEnsure        bool
 
 	edges    []*Node
 	speakers []*Node
@@ -50,7 +51,7 @@ type Directory struct {
 func NewDirectory(m *v1.Directory) (*Directory, error) {
 	d := &Directory{
 		cluster: m.Cluster, generation: m.Generation, version: m.Version, maxTTL: m.MaxTtl.AsDuration(), classes: m.Classes,
-		abandoned: m.AbandonedEdges, listsAbandoned: m.ListsAbandonedEdges,
+		abandoned: m.AbandonedEdges, listsAbandoned: m.ListsAbandonedEdges, servesEnsure: m.ServesEnsure,
 		byID: map[string]*Node{}, byPrefix: map[netip.Prefix]*Node{}, lengths: map[int][]int{}, replaced: make(chan struct{}),
 	}
 	for _, listed := range m.Nodes {
@@ -101,6 +102,9 @@ func newNode(m *v1.DirectoryNode) (*Node, error) {
 
 // Cluster is the cluster's identity.
 func (d *Directory) Cluster() string { return d.cluster }
+
+// ServesEnsure reports whether the cluster has finished its upgrade to a release that has Ensure.
+func (d *Directory) ServesEnsure() bool { return d.servesEnsure }
 
 // Version is that of the topology.
 func (d *Directory) Version() uint32 { return d.version }

@@ -12,7 +12,7 @@ import (
 // Message returns what NewDirectory makes this directory of. A program can save that for FleetOptions.Known at its next start.
 func (d *Directory) Message() *v1.Directory {
 	m := &v1.Directory{
-		Cluster: d.cluster, Generation: d.generation, Version: d.version, MaxTtl: durationpb.New(d.maxTTL),
+		Cluster: d.cluster, Generation: d.generation, Version: d.version, MaxTtl: durationpb.New(d.maxTTL), ServesEnsure: d.servesEnsure,
 		Classes: slices.Clone(d.classes), MachinesOnly: len(d.speakers) < len(d.byID), AbandonedEdges: slices.Clone(d.abandoned), ListsAbandonedEdges: d.listsAbandoned,
 	}
 	for _, id := range slices.Sorted(maps.Keys(d.byID)) {

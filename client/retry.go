@@ -27,6 +27,8 @@ type RejectedError struct {
 	// EarlierMayBeLive says that the edge cannot speak for earlier attempts with this id, of which a call may have made several.
 	// Repeat the call, or release the id.
 	EarlierMayBeLive bool
+
+	Standing Standing // Only Ensure sets it.
 }
 
 // NeverFits reports whether the rate is above the link's whole capacity, or above a whole limit.

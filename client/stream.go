@@ -59,7 +59,7 @@ type batchCallback struct {
 }
 
 func waits(op *v1.Operation) bool {
-	return op.GetReserve().GetWait().AsDuration() > 0 || op.GetModify().GetWait().AsDuration() > 0
+	return op.GetReserve().GetWait().AsDuration() > 0 || op.GetModify().GetWait().AsDuration() > 0 || op.GetEnsure().GetWait().AsDuration() > 0
 }
 
 // Stream opens a batch stream, which lasts until Close or the end of ctx.

@@ -17,6 +17,7 @@ plugins:
       - pool=headroom/api/headroomv1.ReserveRequest
       - pool=headroom/api/headroomv1.ReleaseRequest
       - pool=headroom/api/headroomv1.ExtendRequest
+      - pool=headroom/api/headroomv1.EnsureRequest
     types: [headroom.v1.AdmissionService]
   - local: [go, run, ../internal/serve/message/generator]
     out: ..

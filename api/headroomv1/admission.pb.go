@@ -45,6 +45,9 @@ const (
 	Reason_REASON_KEPT Reason = 7
 	// The owner or the tenant holds as much of the link at this edge as it may.
 	Reason_REASON_OVER_LIMIT Reason = 8
+	// An Ensure with this sequence was rejected before, and a repeat never moves or lowers a live reservation.
+	// Raise the sequence to have the change weighed again.
+	Reason_REASON_REJECTED_BEFORE Reason = 9
 )
 
 // Enum value maps for Reason.
@@ -59,6 +62,7 @@ var (
 		6: "REASON_LINK_DOWN",
 		7: "REASON_KEPT",
 		8: "REASON_OVER_LIMIT",
+		9: "REASON_REJECTED_BEFORE",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":      0,
@@ -70,6 +74,7 @@ var (
 		"REASON_LINK_DOWN":        6,
 		"REASON_KEPT":             7,
 		"REASON_OVER_LIMIT":       8,
+		"REASON_REJECTED_BEFORE":  9,
 	}
 )
 
@@ -218,7 +223,7 @@ type Kind int32
 const (
 	Kind_KIND_UNSPECIFIED Kind = 0
 	Kind_KIND_ADMITTED    Kind = 1
-	// Extend or Modify changed it, a link was renamed, its class was removed, or it is no longer stranded or unconfirmed.
+	// Extend, Modify or Ensure changed it, a link was renamed, its class was removed, or it is no longer stranded or unconfirmed.
 	Kind_KIND_CHANGED Kind = 2
 	// The edge moved it to its path's current links.
 	Kind_KIND_MOVED Kind = 3
@@ -301,7 +306,7 @@ type Reservation struct {
 	Owner string `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
 	// It lies on a link that is down, or has not been moved to its path's current links.
 	Stranded bool `protobuf:"varint,10,opt,name=stranded,proto3" json:"stranded,omitempty"`
-	// It names these terms of this reservation. Only Reserve and Modify change it, and it rises
+	// It names these terms of this reservation. Only Reserve, Modify and Ensure change it, and it rises
 	// with each change. So a lower one than the edge has shown before means that the edge has lost
 	// a change with its disk. Those of two reservations cannot be compared, even if they had one id.
 	Revision uint64 `protobuf:"varint,11,opt,name=revision,proto3" json:"revision,omitempty"`
@@ -897,6 +902,268 @@ func (*ReserveResponse_Admitted) isReserveResponse_Result() {}
 
 func (*ReserveResponse_Rejected) isReserveResponse_Result() {}
 
+type EnsureRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ReserveRequest.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Above zero. Raise it whenever any other field but wait changes, and to try a rejected change again.
+	// A time in milliseconds will do.
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The rest are as in ReserveRequest. They are the whole of the terms: nothing is kept from an earlier
+	// sequence, and class and owner must stay as they are while the id is live.
+	Path  string   `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	Links []string `protobuf:"bytes,4,rep,name=links,proto3" json:"links,omitempty"`
+	Kbps  uint32   `protobuf:"varint,5,opt,name=kbps,proto3" json:"kbps,omitempty"`
+	// Counted from now. It never shortens an expiry.
+	Ttl   *durationpb.Duration `protobuf:"bytes,6,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	Class string               `protobuf:"bytes,7,opt,name=class,proto3" json:"class,omitempty"`
+	Group string               `protobuf:"bytes,8,opt,name=group,proto3" json:"group,omitempty"`
+	// A repeat may raise the reservation to a better one that has the same links and group.
+	Options []*Option `protobuf:"bytes,9,rep,name=options,proto3" json:"options,omitempty"`
+	Owner   string    `protobuf:"bytes,10,opt,name=owner,proto3" json:"owner,omitempty"`
+	// A live id is renewed before it waits.
+	Wait          *durationpb.Duration `protobuf:"bytes,11,opt,name=wait,proto3" json:"wait,omitempty"`
+	Tenant        string               `protobuf:"bytes,12,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EnsureRequest) Reset() {
+	*x = EnsureRequest{}
+	mi := &file_headroom_v1_admission_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EnsureRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EnsureRequest) ProtoMessage() {}
+
+func (x *EnsureRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admission_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EnsureRequest.ProtoReflect.Descriptor instead.
+func (*EnsureRequest) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EnsureRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *EnsureRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *EnsureRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *EnsureRequest) GetLinks() []string {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *EnsureRequest) GetKbps() uint32 {
+	if x != nil {
+		return x.Kbps
+	}
+	return 0
+}
+
+func (x *EnsureRequest) GetTtl() *durationpb.Duration {
+	if x != nil {
+		return x.Ttl
+	}
+	return nil
+}
+
+func (x *EnsureRequest) GetClass() string {
+	if x != nil {
+		return x.Class
+	}
+	return ""
+}
+
+func (x *EnsureRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *EnsureRequest) GetOptions() []*Option {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+func (x *EnsureRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *EnsureRequest) GetWait() *durationpb.Duration {
+	if x != nil {
+		return x.Wait
+	}
+	return nil
+}
+
+func (x *EnsureRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+// EnsureResponse has exactly one of admitted, rejected and outdated.
+type EnsureResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Result:
+	//
+	//	*EnsureResponse_Admitted
+	//	*EnsureResponse_Rejected
+	Result isEnsureResponse_Result `protobuf_oneof:"result"`
+	// How long admitted or standing had to run when the edge answered. Count it from before the request was sent.
+	ExpiresIn *durationpb.Duration `protobuf:"bytes,3,opt,name=expires_in,json=expiresIn,proto3" json:"expires_in,omitempty"`
+	// With rejected or outdated, the reservation as it is, if the id is live. After a rejected change it has
+	// been renewed on its old terms, unless that was refused too.
+	Standing *Reservation `protobuf:"bytes,4,opt,name=standing,proto3" json:"standing,omitempty"`
+	// The id is known with a higher sequence, or has been released at this one. Nothing changed.
+	Outdated *bool `protobuf:"varint,5,opt,name=outdated,proto3,oneof" json:"outdated,omitempty"`
+	// With outdated, that sequence. Only a higher one can change the id.
+	Sequence      *uint64 `protobuf:"varint,6,opt,name=sequence,proto3,oneof" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EnsureResponse) Reset() {
+	*x = EnsureResponse{}
+	mi := &file_headroom_v1_admission_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EnsureResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EnsureResponse) ProtoMessage() {}
+
+func (x *EnsureResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admission_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EnsureResponse.ProtoReflect.Descriptor instead.
+func (*EnsureResponse) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *EnsureResponse) GetResult() isEnsureResponse_Result {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *EnsureResponse) GetAdmitted() *Reservation {
+	if x != nil {
+		if x, ok := x.Result.(*EnsureResponse_Admitted); ok {
+			return x.Admitted
+		}
+	}
+	return nil
+}
+
+func (x *EnsureResponse) GetRejected() *Rejection {
+	if x != nil {
+		if x, ok := x.Result.(*EnsureResponse_Rejected); ok {
+			return x.Rejected
+		}
+	}
+	return nil
+}
+
+func (x *EnsureResponse) GetExpiresIn() *durationpb.Duration {
+	if x != nil {
+		return x.ExpiresIn
+	}
+	return nil
+}
+
+func (x *EnsureResponse) GetStanding() *Reservation {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
+}
+
+func (x *EnsureResponse) GetOutdated() bool {
+	if x != nil && x.Outdated != nil {
+		return *x.Outdated
+	}
+	return false
+}
+
+func (x *EnsureResponse) GetSequence() uint64 {
+	if x != nil && x.Sequence != nil {
+		return *x.Sequence
+	}
+	return 0
+}
+
+type isEnsureResponse_Result interface {
+	isEnsureResponse_Result()
+}
+
+type EnsureResponse_Admitted struct {
+	// The id has one of the options, and lasts for the ttl at least.
+	Admitted *Reservation `protobuf:"bytes,1,opt,name=admitted,proto3,oneof"`
+}
+
+type EnsureResponse_Rejected struct {
+	// No option fits, or the renewal was refused.
+	Rejected *Rejection `protobuf:"bytes,2,opt,name=rejected,proto3,oneof"`
+}
+
+func (*EnsureResponse_Admitted) isEnsureResponse_Result() {}
+
+func (*EnsureResponse_Rejected) isEnsureResponse_Result() {}
+
 type ReleaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -906,14 +1173,17 @@ type ReleaseRequest struct {
 	Tenant string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// A number from 1 to 7 that says why, for whoever reads the events. Its meaning is the caller's. Even an edge
 	// that takes no other change keeps it, but only from feature version 8.
-	Note          uint32 `protobuf:"varint,4,opt,name=note,proto3" json:"note,omitempty"`
+	Note uint32 `protobuf:"varint,4,opt,name=note,proto3" json:"note,omitempty"`
+	// For an id that Ensure uses, in place of a revision. If the id is known with a higher one, nothing changes.
+	// Otherwise this one and lower ones are barred for a minute. A Release without one bars them all.
+	Sequence      uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[5]
+	mi := &file_headroom_v1_admission_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1195,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[5]
+	mi := &file_headroom_v1_admission_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1208,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{5}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReleaseRequest) GetId() string {
@@ -969,6 +1239,13 @@ func (x *ReleaseRequest) GetNote() uint32 {
 	return 0
 }
 
+func (x *ReleaseRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 type ReleaseResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -977,7 +1254,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[6]
+	mi := &file_headroom_v1_admission_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1266,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[6]
+	mi := &file_headroom_v1_admission_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1279,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{6}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{8}
 }
 
 type ExtendRequest struct {
@@ -1026,7 +1303,7 @@ type ExtendRequest struct {
 
 func (x *ExtendRequest) Reset() {
 	*x = ExtendRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[7]
+	mi := &file_headroom_v1_admission_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1315,7 @@ func (x *ExtendRequest) String() string {
 func (*ExtendRequest) ProtoMessage() {}
 
 func (x *ExtendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[7]
+	mi := &file_headroom_v1_admission_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1328,7 @@ func (x *ExtendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendRequest.ProtoReflect.Descriptor instead.
 func (*ExtendRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{7}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExtendRequest) GetId() string {
@@ -1130,7 +1407,7 @@ type ExtendResponse struct {
 
 func (x *ExtendResponse) Reset() {
 	*x = ExtendResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[8]
+	mi := &file_headroom_v1_admission_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1419,7 @@ func (x *ExtendResponse) String() string {
 func (*ExtendResponse) ProtoMessage() {}
 
 func (x *ExtendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[8]
+	mi := &file_headroom_v1_admission_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1432,7 @@ func (x *ExtendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendResponse.ProtoReflect.Descriptor instead.
 func (*ExtendResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{8}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExtendResponse) GetResult() isExtendResponse_Result {
@@ -1234,7 +1511,7 @@ type ModifyRequest struct {
 
 func (x *ModifyRequest) Reset() {
 	*x = ModifyRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[9]
+	mi := &file_headroom_v1_admission_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1523,7 @@ func (x *ModifyRequest) String() string {
 func (*ModifyRequest) ProtoMessage() {}
 
 func (x *ModifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[9]
+	mi := &file_headroom_v1_admission_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1536,7 @@ func (x *ModifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModifyRequest.ProtoReflect.Descriptor instead.
 func (*ModifyRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{9}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ModifyRequest) GetId() string {
@@ -1363,7 +1640,7 @@ type ModifyResponse struct {
 
 func (x *ModifyResponse) Reset() {
 	*x = ModifyResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[10]
+	mi := &file_headroom_v1_admission_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1652,7 @@ func (x *ModifyResponse) String() string {
 func (*ModifyResponse) ProtoMessage() {}
 
 func (x *ModifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[10]
+	mi := &file_headroom_v1_admission_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1665,7 @@ func (x *ModifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModifyResponse.ProtoReflect.Descriptor instead.
 func (*ModifyResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{10}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ModifyResponse) GetResult() isModifyResponse_Result {
@@ -1450,7 +1727,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[11]
+	mi := &file_headroom_v1_admission_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1739,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[11]
+	mi := &file_headroom_v1_admission_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1752,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{11}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetRequest) GetId() string {
@@ -1501,7 +1778,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[12]
+	mi := &file_headroom_v1_admission_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1790,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[12]
+	mi := &file_headroom_v1_admission_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1803,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{12}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetResponse) GetReservation() *Reservation {
@@ -1559,7 +1836,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[13]
+	mi := &file_headroom_v1_admission_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1848,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[13]
+	mi := &file_headroom_v1_admission_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1861,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{13}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListRequest) GetPageSize() uint32 {
@@ -1650,7 +1927,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[14]
+	mi := &file_headroom_v1_admission_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1939,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[14]
+	mi := &file_headroom_v1_admission_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1952,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{14}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListResponse) GetReservations() []*Reservation {
@@ -1733,7 +2010,7 @@ type ListRejectionsRequest struct {
 
 func (x *ListRejectionsRequest) Reset() {
 	*x = ListRejectionsRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[15]
+	mi := &file_headroom_v1_admission_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +2022,7 @@ func (x *ListRejectionsRequest) String() string {
 func (*ListRejectionsRequest) ProtoMessage() {}
 
 func (x *ListRejectionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[15]
+	mi := &file_headroom_v1_admission_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +2035,7 @@ func (x *ListRejectionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRejectionsRequest.ProtoReflect.Descriptor instead.
 func (*ListRejectionsRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{15}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListRejectionsRequest) GetOwner() string {
@@ -1789,7 +2066,7 @@ type ListRejectionsResponse struct {
 
 func (x *ListRejectionsResponse) Reset() {
 	*x = ListRejectionsResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[16]
+	mi := &file_headroom_v1_admission_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +2078,7 @@ func (x *ListRejectionsResponse) String() string {
 func (*ListRejectionsResponse) ProtoMessage() {}
 
 func (x *ListRejectionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[16]
+	mi := &file_headroom_v1_admission_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +2091,7 @@ func (x *ListRejectionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRejectionsResponse.ProtoReflect.Descriptor instead.
 func (*ListRejectionsResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{16}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListRejectionsResponse) GetRejections() []*RecentRejection {
@@ -1844,7 +2121,7 @@ type RecentRejection struct {
 	// When it was last turned down.
 	At    *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
 	Count uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
-	// reserve, modify or extend.
+	// reserve, ensure, modify or extend.
 	Call   string `protobuf:"bytes,3,opt,name=call,proto3" json:"call,omitempty"`
 	Tenant string `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Owner  string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
@@ -1866,7 +2143,7 @@ type RecentRejection struct {
 
 func (x *RecentRejection) Reset() {
 	*x = RecentRejection{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[17]
+	mi := &file_headroom_v1_admission_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +2155,7 @@ func (x *RecentRejection) String() string {
 func (*RecentRejection) ProtoMessage() {}
 
 func (x *RecentRejection) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[17]
+	mi := &file_headroom_v1_admission_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +2168,7 @@ func (x *RecentRejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentRejection.ProtoReflect.Descriptor instead.
 func (*RecentRejection) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{17}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecentRejection) GetAt() *timestamppb.Timestamp {
@@ -2022,7 +2299,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[18]
+	mi := &file_headroom_v1_admission_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2311,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[18]
+	mi := &file_headroom_v1_admission_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2324,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{18}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListEventsRequest) GetAfter() string {
@@ -2097,7 +2374,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[19]
+	mi := &file_headroom_v1_admission_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2386,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[19]
+	mi := &file_headroom_v1_admission_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2399,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{19}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -2174,7 +2451,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[20]
+	mi := &file_headroom_v1_admission_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2463,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[20]
+	mi := &file_headroom_v1_admission_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2476,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{20}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Gap) GetKind() GapKind {
@@ -2252,7 +2529,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[21]
+	mi := &file_headroom_v1_admission_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2541,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[21]
+	mi := &file_headroom_v1_admission_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2554,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{21}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Event) GetKind() Kind {
@@ -2345,7 +2622,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[22]
+	mi := &file_headroom_v1_admission_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2634,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[22]
+	mi := &file_headroom_v1_admission_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2647,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{22}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BatchRequest) GetOperations() []*Operation {
@@ -2406,7 +2683,7 @@ type BatchResponse struct {
 
 func (x *BatchResponse) Reset() {
 	*x = BatchResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[23]
+	mi := &file_headroom_v1_admission_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2695,7 @@ func (x *BatchResponse) String() string {
 func (*BatchResponse) ProtoMessage() {}
 
 func (x *BatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[23]
+	mi := &file_headroom_v1_admission_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2708,7 @@ func (x *BatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
 func (*BatchResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{23}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BatchResponse) GetResults() []*Result {
@@ -2458,6 +2735,7 @@ type Operation struct {
 	//	*Operation_Extend
 	//	*Operation_Modify
 	//	*Operation_Get
+	//	*Operation_Ensure
 	Call          isOperation_Call `protobuf_oneof:"call"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2465,7 +2743,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[24]
+	mi := &file_headroom_v1_admission_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2755,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[24]
+	mi := &file_headroom_v1_admission_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2768,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{24}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Operation) GetCall() isOperation_Call {
@@ -2545,6 +2823,15 @@ func (x *Operation) GetGet() *GetRequest {
 	return nil
 }
 
+func (x *Operation) GetEnsure() *EnsureRequest {
+	if x != nil {
+		if x, ok := x.Call.(*Operation_Ensure); ok {
+			return x.Ensure
+		}
+	}
+	return nil
+}
+
 type isOperation_Call interface {
 	isOperation_Call()
 }
@@ -2569,6 +2856,10 @@ type Operation_Get struct {
 	Get *GetRequest `protobuf:"bytes,5,opt,name=get,proto3,oneof"`
 }
 
+type Operation_Ensure struct {
+	Ensure *EnsureRequest `protobuf:"bytes,6,opt,name=ensure,proto3,oneof"`
+}
+
 func (*Operation_Reserve) isOperation_Call() {}
 
 func (*Operation_Release) isOperation_Call() {}
@@ -2578,6 +2869,8 @@ func (*Operation_Extend) isOperation_Call() {}
 func (*Operation_Modify) isOperation_Call() {}
 
 func (*Operation_Get) isOperation_Call() {}
+
+func (*Operation_Ensure) isOperation_Call() {}
 
 // Result is the answer to one Operation.
 type Result struct {
@@ -2590,17 +2883,20 @@ type Result struct {
 	//	*Result_Reservation
 	//	*Result_Error
 	Result isResult_Result `protobuf_oneof:"result"`
-	// For modify, as in ModifyResponse.
+	// For modify, as in ModifyResponse. For ensure, as in EnsureResponse, and the result above is then unset.
 	Outdated *bool `protobuf:"varint,6,opt,name=outdated,proto3,oneof" json:"outdated,omitempty"`
-	// For get, as in ReserveResponse. To learn it after a repeated reserve, add a get to the batch.
-	ExpiresIn     *durationpb.Duration `protobuf:"bytes,7,opt,name=expires_in,json=expiresIn,proto3" json:"expires_in,omitempty"`
+	// For get and ensure, as in ReserveResponse. To learn it after a repeated reserve, add a get to the batch.
+	ExpiresIn *durationpb.Duration `protobuf:"bytes,7,opt,name=expires_in,json=expiresIn,proto3" json:"expires_in,omitempty"`
+	// For ensure, as in EnsureResponse. An atomic batch that fails has renewed nothing, and recorded no sequence.
+	Standing      *Reservation `protobuf:"bytes,8,opt,name=standing,proto3" json:"standing,omitempty"`
+	Sequence      *uint64      `protobuf:"varint,9,opt,name=sequence,proto3,oneof" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[25]
+	mi := &file_headroom_v1_admission_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2908,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[25]
+	mi := &file_headroom_v1_admission_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2921,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{25}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Result) GetResult() isResult_Result {
@@ -2694,12 +2990,26 @@ func (x *Result) GetExpiresIn() *durationpb.Duration {
 	return nil
 }
 
+func (x *Result) GetStanding() *Reservation {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
+}
+
+func (x *Result) GetSequence() uint64 {
+	if x != nil && x.Sequence != nil {
+		return *x.Sequence
+	}
+	return 0
+}
+
 type isResult_Result interface {
 	isResult_Result()
 }
 
 type Result_Admitted struct {
-	// For reserve, extend and modify.
+	// For reserve, ensure, extend and modify.
 	Admitted *Reservation `protobuf:"bytes,1,opt,name=admitted,proto3,oneof"`
 }
 
@@ -2747,7 +3057,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[26]
+	mi := &file_headroom_v1_admission_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +3069,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[26]
+	mi := &file_headroom_v1_admission_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +3082,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{26}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Error) GetCode() uint32 {
@@ -2862,12 +3172,38 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejected\x128\n" +
 	"\n" +
 	"expires_in\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\texpiresInB\b\n" +
-	"\x06result\"h\n" +
+	"\x06result\"\xde\x02\n" +
+	"\rEnsureRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\x12\x14\n" +
+	"\x05links\x18\x04 \x03(\tR\x05links\x12\x12\n" +
+	"\x04kbps\x18\x05 \x01(\rR\x04kbps\x12+\n" +
+	"\x03ttl\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x14\n" +
+	"\x05class\x18\a \x01(\tR\x05class\x12\x14\n" +
+	"\x05group\x18\b \x01(\tR\x05group\x12-\n" +
+	"\aoptions\x18\t \x03(\v2\x13.headroom.v1.OptionR\aoptions\x12\x14\n" +
+	"\x05owner\x18\n" +
+	" \x01(\tR\x05owner\x12-\n" +
+	"\x04wait\x18\v \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x16\n" +
+	"\x06tenant\x18\f \x01(\tR\x06tenant\"\xd4\x02\n" +
+	"\x0eEnsureResponse\x126\n" +
+	"\badmitted\x18\x01 \x01(\v2\x18.headroom.v1.ReservationH\x00R\badmitted\x124\n" +
+	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejected\x128\n" +
+	"\n" +
+	"expires_in\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\texpiresIn\x124\n" +
+	"\bstanding\x18\x04 \x01(\v2\x18.headroom.v1.ReservationR\bstanding\x12\x1f\n" +
+	"\boutdated\x18\x05 \x01(\bH\x01R\boutdated\x88\x01\x01\x12\x1f\n" +
+	"\bsequence\x18\x06 \x01(\x04H\x02R\bsequence\x88\x01\x01B\b\n" +
+	"\x06resultB\v\n" +
+	"\t_outdatedB\v\n" +
+	"\t_sequence\"\x84\x01\n" +
 	"\x0eReleaseRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04note\x18\x04 \x01(\rR\x04note\"\x11\n" +
+	"\x04note\x18\x04 \x01(\rR\x04note\x12\x1a\n" +
+	"\bsequence\x18\x05 \x01(\x04R\bsequence\"\x11\n" +
 	"\x0fReleaseResponse\"\xc8\x01\n" +
 	"\rExtendRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
@@ -2996,14 +3332,15 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\rBatchResponse\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.headroom.v1.ResultR\aresults\x12\x15\n" +
 	"\x03tag\x18\x02 \x01(\rH\x00R\x03tag\x88\x01\x01B\x06\n" +
-	"\x04_tag\"\x9e\x02\n" +
+	"\x04_tag\"\xd4\x02\n" +
 	"\tOperation\x127\n" +
 	"\areserve\x18\x01 \x01(\v2\x1b.headroom.v1.ReserveRequestH\x00R\areserve\x127\n" +
 	"\arelease\x18\x02 \x01(\v2\x1b.headroom.v1.ReleaseRequestH\x00R\arelease\x124\n" +
 	"\x06extend\x18\x03 \x01(\v2\x1a.headroom.v1.ExtendRequestH\x00R\x06extend\x124\n" +
 	"\x06modify\x18\x04 \x01(\v2\x1a.headroom.v1.ModifyRequestH\x00R\x06modify\x12+\n" +
-	"\x03get\x18\x05 \x01(\v2\x17.headroom.v1.GetRequestH\x00R\x03getB\x06\n" +
-	"\x04call\"\x8e\x03\n" +
+	"\x03get\x18\x05 \x01(\v2\x17.headroom.v1.GetRequestH\x00R\x03get\x124\n" +
+	"\x06ensure\x18\x06 \x01(\v2\x1a.headroom.v1.EnsureRequestH\x00R\x06ensureB\x06\n" +
+	"\x04call\"\xf2\x03\n" +
 	"\x06Result\x126\n" +
 	"\badmitted\x18\x01 \x01(\v2\x18.headroom.v1.ReservationH\x00R\badmitted\x124\n" +
 	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejected\x12:\n" +
@@ -3012,13 +3349,16 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x05error\x18\x05 \x01(\v2\x12.headroom.v1.ErrorH\x00R\x05error\x12\x1f\n" +
 	"\boutdated\x18\x06 \x01(\bH\x01R\boutdated\x88\x01\x01\x128\n" +
 	"\n" +
-	"expires_in\x18\a \x01(\v2\x19.google.protobuf.DurationR\texpiresInB\b\n" +
+	"expires_in\x18\a \x01(\v2\x19.google.protobuf.DurationR\texpiresIn\x124\n" +
+	"\bstanding\x18\b \x01(\v2\x18.headroom.v1.ReservationR\bstanding\x12\x1f\n" +
+	"\bsequence\x18\t \x01(\x04H\x02R\bsequence\x88\x01\x01B\b\n" +
 	"\x06resultB\v\n" +
-	"\t_outdated\"i\n" +
+	"\t_outdatedB\v\n" +
+	"\t_sequence\"i\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x122\n" +
-	"\aoverdue\x18\x03 \x01(\v2\x18.headroom.v1.ReservationR\aoverdue*\xd7\x01\n" +
+	"\aoverdue\x18\x03 \x01(\v2\x18.headroom.v1.ReservationR\aoverdue*\xf3\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_LINK_FULL\x10\x01\x12\x1b\n" +
@@ -3028,7 +3368,8 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x14REASON_CLOCK_SUSPECT\x10\x05\x12\x14\n" +
 	"\x10REASON_LINK_DOWN\x10\x06\x12\x0f\n" +
 	"\vREASON_KEPT\x10\a\x12\x15\n" +
-	"\x11REASON_OVER_LIMIT\x10\b*A\n" +
+	"\x11REASON_OVER_LIMIT\x10\b\x12\x1a\n" +
+	"\x16REASON_REJECTED_BEFORE\x10\t*A\n" +
 	"\x05Limit\x12\x15\n" +
 	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vLIMIT_OWNER\x10\x01\x12\x10\n" +
@@ -3048,8 +3389,9 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\rKIND_STRANDED\x10\x04\x12\x11\n" +
 	"\rKIND_RELEASED\x10\x05\x12\x10\n" +
 	"\fKIND_EXPIRED\x10\x06\x12\x10\n" +
-	"\fKIND_DROPPED\x10\a2\xa1\x06\n" +
-	"\x10AdmissionService\x12D\n" +
+	"\fKIND_DROPPED\x10\a2\xe4\x06\n" +
+	"\x10AdmissionService\x12A\n" +
+	"\x06Ensure\x12\x1a.headroom.v1.EnsureRequest\x1a\x1b.headroom.v1.EnsureResponse\x12D\n" +
 	"\aReserve\x12\x1b.headroom.v1.ReserveRequest\x1a\x1c.headroom.v1.ReserveResponse\x12D\n" +
 	"\aRelease\x12\x1b.headroom.v1.ReleaseRequest\x1a\x1c.headroom.v1.ReleaseResponse\x12A\n" +
 	"\x06Extend\x12\x1a.headroom.v1.ExtendRequest\x1a\x1b.headroom.v1.ExtendResponse\x12A\n" +
@@ -3076,7 +3418,7 @@ func file_headroom_v1_admission_proto_rawDescGZIP() []byte {
 }
 
 var file_headroom_v1_admission_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_headroom_v1_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_headroom_v1_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_headroom_v1_admission_proto_goTypes = []any{
 	(Reason)(0),                    // 0: headroom.v1.Reason
 	(Limit)(0),                     // 1: headroom.v1.Limit
@@ -3087,106 +3429,119 @@ var file_headroom_v1_admission_proto_goTypes = []any{
 	(*Option)(nil),                 // 6: headroom.v1.Option
 	(*ReserveRequest)(nil),         // 7: headroom.v1.ReserveRequest
 	(*ReserveResponse)(nil),        // 8: headroom.v1.ReserveResponse
-	(*ReleaseRequest)(nil),         // 9: headroom.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),        // 10: headroom.v1.ReleaseResponse
-	(*ExtendRequest)(nil),          // 11: headroom.v1.ExtendRequest
-	(*ExtendResponse)(nil),         // 12: headroom.v1.ExtendResponse
-	(*ModifyRequest)(nil),          // 13: headroom.v1.ModifyRequest
-	(*ModifyResponse)(nil),         // 14: headroom.v1.ModifyResponse
-	(*GetRequest)(nil),             // 15: headroom.v1.GetRequest
-	(*GetResponse)(nil),            // 16: headroom.v1.GetResponse
-	(*ListRequest)(nil),            // 17: headroom.v1.ListRequest
-	(*ListResponse)(nil),           // 18: headroom.v1.ListResponse
-	(*ListRejectionsRequest)(nil),  // 19: headroom.v1.ListRejectionsRequest
-	(*ListRejectionsResponse)(nil), // 20: headroom.v1.ListRejectionsResponse
-	(*RecentRejection)(nil),        // 21: headroom.v1.RecentRejection
-	(*ListEventsRequest)(nil),      // 22: headroom.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),     // 23: headroom.v1.ListEventsResponse
-	(*Gap)(nil),                    // 24: headroom.v1.Gap
-	(*Event)(nil),                  // 25: headroom.v1.Event
-	(*BatchRequest)(nil),           // 26: headroom.v1.BatchRequest
-	(*BatchResponse)(nil),          // 27: headroom.v1.BatchResponse
-	(*Operation)(nil),              // 28: headroom.v1.Operation
-	(*Result)(nil),                 // 29: headroom.v1.Result
-	(*Error)(nil),                  // 30: headroom.v1.Error
-	(*timestamppb.Timestamp)(nil),  // 31: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 32: google.protobuf.Duration
+	(*EnsureRequest)(nil),          // 9: headroom.v1.EnsureRequest
+	(*EnsureResponse)(nil),         // 10: headroom.v1.EnsureResponse
+	(*ReleaseRequest)(nil),         // 11: headroom.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),        // 12: headroom.v1.ReleaseResponse
+	(*ExtendRequest)(nil),          // 13: headroom.v1.ExtendRequest
+	(*ExtendResponse)(nil),         // 14: headroom.v1.ExtendResponse
+	(*ModifyRequest)(nil),          // 15: headroom.v1.ModifyRequest
+	(*ModifyResponse)(nil),         // 16: headroom.v1.ModifyResponse
+	(*GetRequest)(nil),             // 17: headroom.v1.GetRequest
+	(*GetResponse)(nil),            // 18: headroom.v1.GetResponse
+	(*ListRequest)(nil),            // 19: headroom.v1.ListRequest
+	(*ListResponse)(nil),           // 20: headroom.v1.ListResponse
+	(*ListRejectionsRequest)(nil),  // 21: headroom.v1.ListRejectionsRequest
+	(*ListRejectionsResponse)(nil), // 22: headroom.v1.ListRejectionsResponse
+	(*RecentRejection)(nil),        // 23: headroom.v1.RecentRejection
+	(*ListEventsRequest)(nil),      // 24: headroom.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),     // 25: headroom.v1.ListEventsResponse
+	(*Gap)(nil),                    // 26: headroom.v1.Gap
+	(*Event)(nil),                  // 27: headroom.v1.Event
+	(*BatchRequest)(nil),           // 28: headroom.v1.BatchRequest
+	(*BatchResponse)(nil),          // 29: headroom.v1.BatchResponse
+	(*Operation)(nil),              // 30: headroom.v1.Operation
+	(*Result)(nil),                 // 31: headroom.v1.Result
+	(*Error)(nil),                  // 32: headroom.v1.Error
+	(*timestamppb.Timestamp)(nil),  // 33: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 34: google.protobuf.Duration
 }
 var file_headroom_v1_admission_proto_depIdxs = []int32{
-	31, // 0: headroom.v1.Reservation.expires_at:type_name -> google.protobuf.Timestamp
+	33, // 0: headroom.v1.Reservation.expires_at:type_name -> google.protobuf.Timestamp
 	0,  // 1: headroom.v1.Rejection.reason:type_name -> headroom.v1.Reason
-	32, // 2: headroom.v1.Rejection.retry_after:type_name -> google.protobuf.Duration
+	34, // 2: headroom.v1.Rejection.retry_after:type_name -> google.protobuf.Duration
 	1,  // 3: headroom.v1.Rejection.limit:type_name -> headroom.v1.Limit
-	31, // 4: headroom.v1.Rejection.edge_time:type_name -> google.protobuf.Timestamp
-	32, // 5: headroom.v1.ReserveRequest.ttl:type_name -> google.protobuf.Duration
+	33, // 4: headroom.v1.Rejection.edge_time:type_name -> google.protobuf.Timestamp
+	34, // 5: headroom.v1.ReserveRequest.ttl:type_name -> google.protobuf.Duration
 	6,  // 6: headroom.v1.ReserveRequest.options:type_name -> headroom.v1.Option
-	32, // 7: headroom.v1.ReserveRequest.wait:type_name -> google.protobuf.Duration
-	31, // 8: headroom.v1.ReserveRequest.made_at:type_name -> google.protobuf.Timestamp
+	34, // 7: headroom.v1.ReserveRequest.wait:type_name -> google.protobuf.Duration
+	33, // 8: headroom.v1.ReserveRequest.made_at:type_name -> google.protobuf.Timestamp
 	4,  // 9: headroom.v1.ReserveResponse.admitted:type_name -> headroom.v1.Reservation
 	5,  // 10: headroom.v1.ReserveResponse.rejected:type_name -> headroom.v1.Rejection
-	32, // 11: headroom.v1.ReserveResponse.expires_in:type_name -> google.protobuf.Duration
-	32, // 12: headroom.v1.ExtendRequest.ttl:type_name -> google.protobuf.Duration
-	31, // 13: headroom.v1.ExtendRequest.expires_at:type_name -> google.protobuf.Timestamp
-	4,  // 14: headroom.v1.ExtendResponse.admitted:type_name -> headroom.v1.Reservation
-	5,  // 15: headroom.v1.ExtendResponse.rejected:type_name -> headroom.v1.Rejection
-	6,  // 16: headroom.v1.ModifyRequest.options:type_name -> headroom.v1.Option
-	32, // 17: headroom.v1.ModifyRequest.wait:type_name -> google.protobuf.Duration
-	4,  // 18: headroom.v1.ModifyResponse.admitted:type_name -> headroom.v1.Reservation
-	5,  // 19: headroom.v1.ModifyResponse.rejected:type_name -> headroom.v1.Rejection
-	4,  // 20: headroom.v1.GetResponse.reservation:type_name -> headroom.v1.Reservation
-	4,  // 21: headroom.v1.ListResponse.reservations:type_name -> headroom.v1.Reservation
-	21, // 22: headroom.v1.ListRejectionsResponse.rejections:type_name -> headroom.v1.RecentRejection
-	31, // 23: headroom.v1.RecentRejection.at:type_name -> google.protobuf.Timestamp
-	5,  // 24: headroom.v1.RecentRejection.rejected:type_name -> headroom.v1.Rejection
-	30, // 25: headroom.v1.RecentRejection.error:type_name -> headroom.v1.Error
-	25, // 26: headroom.v1.ListEventsResponse.events:type_name -> headroom.v1.Event
-	24, // 27: headroom.v1.ListEventsResponse.gaps:type_name -> headroom.v1.Gap
-	2,  // 28: headroom.v1.Gap.kind:type_name -> headroom.v1.GapKind
-	3,  // 29: headroom.v1.Event.kind:type_name -> headroom.v1.Kind
-	31, // 30: headroom.v1.Event.at:type_name -> google.protobuf.Timestamp
-	4,  // 31: headroom.v1.Event.reservation:type_name -> headroom.v1.Reservation
-	31, // 32: headroom.v1.Event.began_at:type_name -> google.protobuf.Timestamp
-	28, // 33: headroom.v1.BatchRequest.operations:type_name -> headroom.v1.Operation
-	29, // 34: headroom.v1.BatchResponse.results:type_name -> headroom.v1.Result
-	7,  // 35: headroom.v1.Operation.reserve:type_name -> headroom.v1.ReserveRequest
-	9,  // 36: headroom.v1.Operation.release:type_name -> headroom.v1.ReleaseRequest
-	11, // 37: headroom.v1.Operation.extend:type_name -> headroom.v1.ExtendRequest
-	13, // 38: headroom.v1.Operation.modify:type_name -> headroom.v1.ModifyRequest
-	15, // 39: headroom.v1.Operation.get:type_name -> headroom.v1.GetRequest
-	4,  // 40: headroom.v1.Result.admitted:type_name -> headroom.v1.Reservation
-	5,  // 41: headroom.v1.Result.rejected:type_name -> headroom.v1.Rejection
-	10, // 42: headroom.v1.Result.released:type_name -> headroom.v1.ReleaseResponse
-	4,  // 43: headroom.v1.Result.reservation:type_name -> headroom.v1.Reservation
-	30, // 44: headroom.v1.Result.error:type_name -> headroom.v1.Error
-	32, // 45: headroom.v1.Result.expires_in:type_name -> google.protobuf.Duration
-	4,  // 46: headroom.v1.Error.overdue:type_name -> headroom.v1.Reservation
-	7,  // 47: headroom.v1.AdmissionService.Reserve:input_type -> headroom.v1.ReserveRequest
-	9,  // 48: headroom.v1.AdmissionService.Release:input_type -> headroom.v1.ReleaseRequest
-	11, // 49: headroom.v1.AdmissionService.Extend:input_type -> headroom.v1.ExtendRequest
-	13, // 50: headroom.v1.AdmissionService.Modify:input_type -> headroom.v1.ModifyRequest
-	15, // 51: headroom.v1.AdmissionService.Get:input_type -> headroom.v1.GetRequest
-	17, // 52: headroom.v1.AdmissionService.List:input_type -> headroom.v1.ListRequest
-	26, // 53: headroom.v1.AdmissionService.Batch:input_type -> headroom.v1.BatchRequest
-	26, // 54: headroom.v1.AdmissionService.BatchStream:input_type -> headroom.v1.BatchRequest
-	22, // 55: headroom.v1.AdmissionService.ListEvents:input_type -> headroom.v1.ListEventsRequest
-	22, // 56: headroom.v1.AdmissionService.WatchEvents:input_type -> headroom.v1.ListEventsRequest
-	19, // 57: headroom.v1.AdmissionService.ListRejections:input_type -> headroom.v1.ListRejectionsRequest
-	8,  // 58: headroom.v1.AdmissionService.Reserve:output_type -> headroom.v1.ReserveResponse
-	10, // 59: headroom.v1.AdmissionService.Release:output_type -> headroom.v1.ReleaseResponse
-	12, // 60: headroom.v1.AdmissionService.Extend:output_type -> headroom.v1.ExtendResponse
-	14, // 61: headroom.v1.AdmissionService.Modify:output_type -> headroom.v1.ModifyResponse
-	16, // 62: headroom.v1.AdmissionService.Get:output_type -> headroom.v1.GetResponse
-	18, // 63: headroom.v1.AdmissionService.List:output_type -> headroom.v1.ListResponse
-	27, // 64: headroom.v1.AdmissionService.Batch:output_type -> headroom.v1.BatchResponse
-	27, // 65: headroom.v1.AdmissionService.BatchStream:output_type -> headroom.v1.BatchResponse
-	23, // 66: headroom.v1.AdmissionService.ListEvents:output_type -> headroom.v1.ListEventsResponse
-	23, // 67: headroom.v1.AdmissionService.WatchEvents:output_type -> headroom.v1.ListEventsResponse
-	20, // 68: headroom.v1.AdmissionService.ListRejections:output_type -> headroom.v1.ListRejectionsResponse
-	58, // [58:69] is the sub-list for method output_type
-	47, // [47:58] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	34, // 11: headroom.v1.ReserveResponse.expires_in:type_name -> google.protobuf.Duration
+	34, // 12: headroom.v1.EnsureRequest.ttl:type_name -> google.protobuf.Duration
+	6,  // 13: headroom.v1.EnsureRequest.options:type_name -> headroom.v1.Option
+	34, // 14: headroom.v1.EnsureRequest.wait:type_name -> google.protobuf.Duration
+	4,  // 15: headroom.v1.EnsureResponse.admitted:type_name -> headroom.v1.Reservation
+	5,  // 16: headroom.v1.EnsureResponse.rejected:type_name -> headroom.v1.Rejection
+	34, // 17: headroom.v1.EnsureResponse.expires_in:type_name -> google.protobuf.Duration
+	4,  // 18: headroom.v1.EnsureResponse.standing:type_name -> headroom.v1.Reservation
+	34, // 19: headroom.v1.ExtendRequest.ttl:type_name -> google.protobuf.Duration
+	33, // 20: headroom.v1.ExtendRequest.expires_at:type_name -> google.protobuf.Timestamp
+	4,  // 21: headroom.v1.ExtendResponse.admitted:type_name -> headroom.v1.Reservation
+	5,  // 22: headroom.v1.ExtendResponse.rejected:type_name -> headroom.v1.Rejection
+	6,  // 23: headroom.v1.ModifyRequest.options:type_name -> headroom.v1.Option
+	34, // 24: headroom.v1.ModifyRequest.wait:type_name -> google.protobuf.Duration
+	4,  // 25: headroom.v1.ModifyResponse.admitted:type_name -> headroom.v1.Reservation
+	5,  // 26: headroom.v1.ModifyResponse.rejected:type_name -> headroom.v1.Rejection
+	4,  // 27: headroom.v1.GetResponse.reservation:type_name -> headroom.v1.Reservation
+	4,  // 28: headroom.v1.ListResponse.reservations:type_name -> headroom.v1.Reservation
+	23, // 29: headroom.v1.ListRejectionsResponse.rejections:type_name -> headroom.v1.RecentRejection
+	33, // 30: headroom.v1.RecentRejection.at:type_name -> google.protobuf.Timestamp
+	5,  // 31: headroom.v1.RecentRejection.rejected:type_name -> headroom.v1.Rejection
+	32, // 32: headroom.v1.RecentRejection.error:type_name -> headroom.v1.Error
+	27, // 33: headroom.v1.ListEventsResponse.events:type_name -> headroom.v1.Event
+	26, // 34: headroom.v1.ListEventsResponse.gaps:type_name -> headroom.v1.Gap
+	2,  // 35: headroom.v1.Gap.kind:type_name -> headroom.v1.GapKind
+	3,  // 36: headroom.v1.Event.kind:type_name -> headroom.v1.Kind
+	33, // 37: headroom.v1.Event.at:type_name -> google.protobuf.Timestamp
+	4,  // 38: headroom.v1.Event.reservation:type_name -> headroom.v1.Reservation
+	33, // 39: headroom.v1.Event.began_at:type_name -> google.protobuf.Timestamp
+	30, // 40: headroom.v1.BatchRequest.operations:type_name -> headroom.v1.Operation
+	31, // 41: headroom.v1.BatchResponse.results:type_name -> headroom.v1.Result
+	7,  // 42: headroom.v1.Operation.reserve:type_name -> headroom.v1.ReserveRequest
+	11, // 43: headroom.v1.Operation.release:type_name -> headroom.v1.ReleaseRequest
+	13, // 44: headroom.v1.Operation.extend:type_name -> headroom.v1.ExtendRequest
+	15, // 45: headroom.v1.Operation.modify:type_name -> headroom.v1.ModifyRequest
+	17, // 46: headroom.v1.Operation.get:type_name -> headroom.v1.GetRequest
+	9,  // 47: headroom.v1.Operation.ensure:type_name -> headroom.v1.EnsureRequest
+	4,  // 48: headroom.v1.Result.admitted:type_name -> headroom.v1.Reservation
+	5,  // 49: headroom.v1.Result.rejected:type_name -> headroom.v1.Rejection
+	12, // 50: headroom.v1.Result.released:type_name -> headroom.v1.ReleaseResponse
+	4,  // 51: headroom.v1.Result.reservation:type_name -> headroom.v1.Reservation
+	32, // 52: headroom.v1.Result.error:type_name -> headroom.v1.Error
+	34, // 53: headroom.v1.Result.expires_in:type_name -> google.protobuf.Duration
+	4,  // 54: headroom.v1.Result.standing:type_name -> headroom.v1.Reservation
+	4,  // 55: headroom.v1.Error.overdue:type_name -> headroom.v1.Reservation
+	9,  // 56: headroom.v1.AdmissionService.Ensure:input_type -> headroom.v1.EnsureRequest
+	7,  // 57: headroom.v1.AdmissionService.Reserve:input_type -> headroom.v1.ReserveRequest
+	11, // 58: headroom.v1.AdmissionService.Release:input_type -> headroom.v1.ReleaseRequest
+	13, // 59: headroom.v1.AdmissionService.Extend:input_type -> headroom.v1.ExtendRequest
+	15, // 60: headroom.v1.AdmissionService.Modify:input_type -> headroom.v1.ModifyRequest
+	17, // 61: headroom.v1.AdmissionService.Get:input_type -> headroom.v1.GetRequest
+	19, // 62: headroom.v1.AdmissionService.List:input_type -> headroom.v1.ListRequest
+	28, // 63: headroom.v1.AdmissionService.Batch:input_type -> headroom.v1.BatchRequest
+	28, // 64: headroom.v1.AdmissionService.BatchStream:input_type -> headroom.v1.BatchRequest
+	24, // 65: headroom.v1.AdmissionService.ListEvents:input_type -> headroom.v1.ListEventsRequest
+	24, // 66: headroom.v1.AdmissionService.WatchEvents:input_type -> headroom.v1.ListEventsRequest
+	21, // 67: headroom.v1.AdmissionService.ListRejections:input_type -> headroom.v1.ListRejectionsRequest
+	10, // 68: headroom.v1.AdmissionService.Ensure:output_type -> headroom.v1.EnsureResponse
+	8,  // 69: headroom.v1.AdmissionService.Reserve:output_type -> headroom.v1.ReserveResponse
+	12, // 70: headroom.v1.AdmissionService.Release:output_type -> headroom.v1.ReleaseResponse
+	14, // 71: headroom.v1.AdmissionService.Extend:output_type -> headroom.v1.ExtendResponse
+	16, // 72: headroom.v1.AdmissionService.Modify:output_type -> headroom.v1.ModifyResponse
+	18, // 73: headroom.v1.AdmissionService.Get:output_type -> headroom.v1.GetResponse
+	20, // 74: headroom.v1.AdmissionService.List:output_type -> headroom.v1.ListResponse
+	29, // 75: headroom.v1.AdmissionService.Batch:output_type -> headroom.v1.BatchResponse
+	29, // 76: headroom.v1.AdmissionService.BatchStream:output_type -> headroom.v1.BatchResponse
+	25, // 77: headroom.v1.AdmissionService.ListEvents:output_type -> headroom.v1.ListEventsResponse
+	25, // 78: headroom.v1.AdmissionService.WatchEvents:output_type -> headroom.v1.ListEventsResponse
+	22, // 79: headroom.v1.AdmissionService.ListRejections:output_type -> headroom.v1.ListRejectionsResponse
+	68, // [68:80] is the sub-list for method output_type
+	56, // [56:68] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_admission_proto_init() }
@@ -3200,39 +3555,44 @@ func file_headroom_v1_admission_proto_init() {
 		(*ReserveResponse_Admitted)(nil),
 		(*ReserveResponse_Rejected)(nil),
 	}
-	file_headroom_v1_admission_proto_msgTypes[7].OneofWrappers = []any{
+	file_headroom_v1_admission_proto_msgTypes[6].OneofWrappers = []any{
+		(*EnsureResponse_Admitted)(nil),
+		(*EnsureResponse_Rejected)(nil),
+	}
+	file_headroom_v1_admission_proto_msgTypes[9].OneofWrappers = []any{
 		(*ExtendRequest_Ttl)(nil),
 		(*ExtendRequest_ExpiresAt)(nil),
 	}
-	file_headroom_v1_admission_proto_msgTypes[8].OneofWrappers = []any{
+	file_headroom_v1_admission_proto_msgTypes[10].OneofWrappers = []any{
 		(*ExtendResponse_Admitted)(nil),
 		(*ExtendResponse_Rejected)(nil),
 	}
-	file_headroom_v1_admission_proto_msgTypes[9].OneofWrappers = []any{}
-	file_headroom_v1_admission_proto_msgTypes[10].OneofWrappers = []any{
+	file_headroom_v1_admission_proto_msgTypes[11].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[12].OneofWrappers = []any{
 		(*ModifyResponse_Admitted)(nil),
 		(*ModifyResponse_Rejected)(nil),
 	}
-	file_headroom_v1_admission_proto_msgTypes[13].OneofWrappers = []any{}
-	file_headroom_v1_admission_proto_msgTypes[14].OneofWrappers = []any{}
 	file_headroom_v1_admission_proto_msgTypes[15].OneofWrappers = []any{}
 	file_headroom_v1_admission_proto_msgTypes[16].OneofWrappers = []any{}
-	file_headroom_v1_admission_proto_msgTypes[17].OneofWrappers = []any{
+	file_headroom_v1_admission_proto_msgTypes[17].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[18].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[19].OneofWrappers = []any{
 		(*RecentRejection_Rejected)(nil),
 		(*RecentRejection_Error)(nil),
 	}
-	file_headroom_v1_admission_proto_msgTypes[18].OneofWrappers = []any{}
-	file_headroom_v1_admission_proto_msgTypes[19].OneofWrappers = []any{}
-	file_headroom_v1_admission_proto_msgTypes[22].OneofWrappers = []any{}
-	file_headroom_v1_admission_proto_msgTypes[23].OneofWrappers = []any{}
-	file_headroom_v1_admission_proto_msgTypes[24].OneofWrappers = []any{
+	file_headroom_v1_admission_proto_msgTypes[20].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[21].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[24].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[25].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[26].OneofWrappers = []any{
 		(*Operation_Reserve)(nil),
 		(*Operation_Release)(nil),
 		(*Operation_Extend)(nil),
 		(*Operation_Modify)(nil),
 		(*Operation_Get)(nil),
+		(*Operation_Ensure)(nil),
 	}
-	file_headroom_v1_admission_proto_msgTypes[25].OneofWrappers = []any{
+	file_headroom_v1_admission_proto_msgTypes[27].OneofWrappers = []any{
 		(*Result_Admitted)(nil),
 		(*Result_Rejected)(nil),
 		(*Result_Released)(nil),
@@ -3245,7 +3605,7 @@ func file_headroom_v1_admission_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_admission_proto_rawDesc), len(file_headroom_v1_admission_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

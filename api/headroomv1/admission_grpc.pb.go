@@ -19,6 +19,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
+	AdmissionService_Ensure_FullMethodName         = "/headroom.v1.AdmissionService/Ensure"
 	AdmissionService_Reserve_FullMethodName        = "/headroom.v1.AdmissionService/Reserve"
 	AdmissionService_Release_FullMethodName        = "/headroom.v1.AdmissionService/Release"
 	AdmissionService_Extend_FullMethodName         = "/headroom.v1.AdmissionService/Extend"
@@ -52,9 +53,10 @@ const (
 // A rejection is an answer. These are the errors:
 //
 //	invalid_argument     The request is wrong, as the message says. Nothing changed.
-//	already_exists       The id is live, and its first Reserve differed in more than its wait.
-//	failed_precondition  Reserve: the id was released or has expired. Extend, Modify: it would
-//	                     lengthen or raise the reservation on a link that has left the edge's paths.
+//	already_exists       The id is live, and its first Reserve differed in more than its wait. Ensure: the
+//	                     sequence had other terms, or the id is live from a Reserve, or with another class or owner.
+//	failed_precondition  Reserve: the id was released or has expired. Ensure: it ended with no sequence. Extend, Modify,
+//	                     Ensure: it would lengthen or raise the reservation on a link that has left the edge's paths.
 //	                     Any call: its headers name another edge.
 //	not_found            Get, Extend, Modify: the edge knows that the id is not live.
 //	aborted              Modify: the reservation is not at the revision that the request names.
@@ -66,6 +68,7 @@ const (
 //	out_of_range         ListEvents, WatchEvents: some events after the cursor are gone, as
 //	                     it is too old, from another edge, or follows events that the edge has lost.
 //	                     Old renewals are passed over with no error.
+//	unimplemented        Ensure, or a Release with a sequence: the cluster's upgrade to 0.9.0 is not finished.
 //	unauthenticated      The token is missing, wrong or revoked.
 //	permission_denied    The token's role does not allow the call, the request names another
 //	                     tenant than the token's, or the tenant may not use the class.
@@ -74,12 +77,16 @@ const (
 // An attempt that was not answered may also arrive late. A call is safe to repeat if every
 // Modify has a revision, and no Reserve comes more than a minute after its id has ended.
 type AdmissionServiceClient interface {
+	// Ensure states what an id is to hold now, and for the ttl from now. It admits, changes or renews, in one step.
+	// Repeat it before the ttl ends. The highest sequence wins, in whatever order the calls arrive.
+	Ensure(ctx context.Context, in *EnsureRequest, opts ...grpc.CallOption) (*EnsureResponse, error)
 	// Reserve takes the rate on all links of a route, or on none. Repeating an admitted request
 	// returns the reservation as it now stands and takes nothing more. A rejected id may be
 	// tried again.
 	Reserve(ctx context.Context, in *ReserveRequest, opts ...grpc.CallOption) (*ReserveResponse, error)
 	// Release ends a reservation. It also succeeds when repeated, or when the id is unknown.
 	// The id then stays dead for at least a minute, so a delayed Reserve cannot bring it back.
+	// After one with a sequence, an Ensure with a higher sequence may use the id at once.
 	Release(ctx context.Context, in *ReleaseRequest, opts ...grpc.CallOption) (*ReleaseResponse, error)
 	// Extend moves a live reservation's expiry later. It never shortens and never revives.
 	// If it is rejected, the old expiry stands.
@@ -113,6 +120,16 @@ type admissionServiceClient struct {
 
 func NewAdmissionServiceClient(cc grpc.ClientConnInterface) AdmissionServiceClient {
 	return &admissionServiceClient{cc}
+}
+
+func (c *admissionServiceClient) Ensure(ctx context.Context, in *EnsureRequest, opts ...grpc.CallOption) (*EnsureResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(EnsureResponse)
+	err := c.cc.Invoke(ctx, AdmissionService_Ensure_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *admissionServiceClient) Reserve(ctx context.Context, in *ReserveRequest, opts ...grpc.CallOption) (*ReserveResponse, error) {
@@ -257,9 +274,10 @@ func (c *admissionServiceClient) ListRejections(ctx context.Context, in *ListRej
 // A rejection is an answer. These are the errors:
 //
 //	invalid_argument     The request is wrong, as the message says. Nothing changed.
-//	already_exists       The id is live, and its first Reserve differed in more than its wait.
-//	failed_precondition  Reserve: the id was released or has expired. Extend, Modify: it would
-//	                     lengthen or raise the reservation on a link that has left the edge's paths.
+//	already_exists       The id is live, and its first Reserve differed in more than its wait. Ensure: the
+//	                     sequence had other terms, or the id is live from a Reserve, or with another class or owner.
+//	failed_precondition  Reserve: the id was released or has expired. Ensure: it ended with no sequence. Extend, Modify,
+//	                     Ensure: it would lengthen or raise the reservation on a link that has left the edge's paths.
 //	                     Any call: its headers name another edge.
 //	not_found            Get, Extend, Modify: the edge knows that the id is not live.
 //	aborted              Modify: the reservation is not at the revision that the request names.
@@ -271,6 +289,7 @@ func (c *admissionServiceClient) ListRejections(ctx context.Context, in *ListRej
 //	out_of_range         ListEvents, WatchEvents: some events after the cursor are gone, as
 //	                     it is too old, from another edge, or follows events that the edge has lost.
 //	                     Old renewals are passed over with no error.
+//	unimplemented        Ensure, or a Release with a sequence: the cluster's upgrade to 0.9.0 is not finished.
 //	unauthenticated      The token is missing, wrong or revoked.
 //	permission_denied    The token's role does not allow the call, the request names another
 //	                     tenant than the token's, or the tenant may not use the class.
@@ -279,12 +298,16 @@ func (c *admissionServiceClient) ListRejections(ctx context.Context, in *ListRej
 // An attempt that was not answered may also arrive late. A call is safe to repeat if every
 // Modify has a revision, and no Reserve comes more than a minute after its id has ended.
 type AdmissionServiceServer interface {
+	// Ensure states what an id is to hold now, and for the ttl from now. It admits, changes or renews, in one step.
+	// Repeat it before the ttl ends. The highest sequence wins, in whatever order the calls arrive.
+	Ensure(context.Context, *EnsureRequest) (*EnsureResponse, error)
 	// Reserve takes the rate on all links of a route, or on none. Repeating an admitted request
 	// returns the reservation as it now stands and takes nothing more. A rejected id may be
 	// tried again.
 	Reserve(context.Context, *ReserveRequest) (*ReserveResponse, error)
 	// Release ends a reservation. It also succeeds when repeated, or when the id is unknown.
 	// The id then stays dead for at least a minute, so a delayed Reserve cannot bring it back.
+	// After one with a sequence, an Ensure with a higher sequence may use the id at once.
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
 	// Extend moves a live reservation's expiry later. It never shortens and never revives.
 	// If it is rejected, the old expiry stands.
@@ -320,6 +343,9 @@ type AdmissionServiceServer interface {
 // pointer dereference when methods are called.
 type UnimplementedAdmissionServiceServer struct{}
 
+func (UnimplementedAdmissionServiceServer) Ensure(context.Context, *EnsureRequest) (*EnsureResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Ensure not implemented")
+}
 func (UnimplementedAdmissionServiceServer) Reserve(context.Context, *ReserveRequest) (*ReserveResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Reserve not implemented")
 }
@@ -372,6 +398,24 @@ func RegisterAdmissionServiceServer(s grpc.ServiceRegistrar, srv AdmissionServic
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&AdmissionService_ServiceDesc, srv)
+}
+
+func _AdmissionService_Ensure_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(EnsureRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdmissionServiceServer).Ensure(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdmissionService_Ensure_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdmissionServiceServer).Ensure(ctx, req.(*EnsureRequest))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _AdmissionService_Reserve_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -561,6 +605,10 @@ var AdmissionService_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "headroom.v1.AdmissionService",
 	HandlerType: (*AdmissionServiceServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Ensure",
+			Handler:    _AdmissionService_Ensure_Handler,
+		},
 		{
 			MethodName: "Reserve",
 			Handler:    _AdmissionService_Reserve_Handler,

@@ -257,8 +257,10 @@ type Directory struct {
 	AbandonedEdges []*AbandonedEdge `protobuf:"bytes,8,rep,name=abandoned_edges,json=abandonedEdges,proto3" json:"abandoned_edges,omitempty"`
 	// Unset if the node's release lists none, so that any retired edge may be one.
 	ListsAbandonedEdges bool `protobuf:"varint,15,opt,name=lists_abandoned_edges,json=listsAbandonedEdges,proto3" json:"lists_abandoned_edges,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The cluster serves Ensure, since it has feature version 8.
+	ServesEnsure  bool `protobuf:"varint,16,opt,name=serves_ensure,json=servesEnsure,proto3" json:"serves_ensure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -350,6 +352,13 @@ func (x *Directory) GetAbandonedEdges() []*AbandonedEdge {
 func (x *Directory) GetListsAbandonedEdges() bool {
 	if x != nil {
 		return x.ListsAbandonedEdges
+	}
+	return false
+}
+
+func (x *Directory) GetServesEnsure() bool {
+	if x != nil {
+		return x.ServesEnsure
 	}
 	return false
 }
@@ -526,7 +535,7 @@ const file_headroom_v1_directory_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\rR\aversion\"f\n" +
 	"\x14GetDirectoryResponse\x124\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x16.headroom.v1.DirectoryR\tdirectory\x12\x18\n" +
-	"\acluster\x18\x02 \x01(\tR\acluster\"\xfd\x02\n" +
+	"\acluster\x18\x02 \x01(\tR\acluster\"\xa2\x03\n" +
 	"\tDirectory\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1e\n" +
 	"\n" +
@@ -538,7 +547,8 @@ const file_headroom_v1_directory_proto_rawDesc = "" +
 	"\amax_ttl\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x06maxTtl\x12\x18\n" +
 	"\aclasses\x18\a \x03(\tR\aclasses\x12C\n" +
 	"\x0fabandoned_edges\x18\b \x03(\v2\x1a.headroom.v1.AbandonedEdgeR\x0eabandonedEdges\x122\n" +
-	"\x15lists_abandoned_edges\x18\x0f \x01(\bR\x13listsAbandonedEdges\"\xba\x01\n" +
+	"\x15lists_abandoned_edges\x18\x0f \x01(\bR\x13listsAbandonedEdges\x12#\n" +
+	"\rserves_ensure\x18\x10 \x01(\bR\fservesEnsure\"\xba\x01\n" +
 	"\rDirectoryNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12 \n" +

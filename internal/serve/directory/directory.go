@@ -59,7 +59,7 @@ func inSlices(p *plan.Plan, pause func()) *v1.Directory {
 	const nodesInSlice = 64 // About 0.1 ms.
 	d := &v1.Directory{
 		Cluster: p.Cluster, Generation: uint32(p.Rank().Arbiter), Version: uint32(p.Version),
-		MachinesOnly: p.MachinesOnly, MaxTtl: durationpb.New(p.MaxTTL), ListsAbandonedEdges: true,
+		MachinesOnly: p.MachinesOnly, MaxTtl: durationpb.New(p.MaxTTL), ListsAbandonedEdges: true, ServesEnsure: p.Allows(plan.GrowthFeatures),
 	}
 	for _, c := range p.Classes {
 		d.Classes = append(d.Classes, c.Name)

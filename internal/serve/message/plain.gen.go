@@ -8,12 +8,14 @@ import (
 
 func (w *plainWriter) message(m any) {
 	switch m := m.(type) {
-	case *headroomv1.ReserveResponse:
-		w.reserveResponse(m)
+	case *headroomv1.EnsureResponse:
+		w.ensureResponse(m)
 	case *headroomv1.Reservation:
 		w.reservation(m)
 	case *headroomv1.Rejection:
 		w.rejection(m)
+	case *headroomv1.ReserveResponse:
+		w.reserveResponse(m)
 	case *headroomv1.ReleaseResponse:
 		w.releaseResponse(m)
 	case *headroomv1.ExtendResponse:
@@ -45,19 +47,31 @@ func (w *plainWriter) message(m any) {
 	}
 }
 
-func (w *plainWriter) reserveResponse(m *headroomv1.ReserveResponse) {
+func (w *plainWriter) ensureResponse(m *headroomv1.EnsureResponse) {
 	w.raw(`{`)
-	if _, set := m.GetResult().(*headroomv1.ReserveResponse_Admitted); set {
+	if _, set := m.GetResult().(*headroomv1.EnsureResponse_Admitted); set {
 		w.raw(`"admitted":`)
 		w.reservation(m.GetAdmitted())
 	}
-	if _, set := m.GetResult().(*headroomv1.ReserveResponse_Rejected); set {
+	if _, set := m.GetResult().(*headroomv1.EnsureResponse_Rejected); set {
 		w.raw(`"rejected":`)
 		w.rejection(m.GetRejected())
 	}
 	if m != nil && m.ExpiresIn != nil {
 		w.raw(`"expiresIn":`)
 		w.duration(m.GetExpiresIn())
+	}
+	if m != nil && m.Standing != nil {
+		w.raw(`"standing":`)
+		w.reservation(m.GetStanding())
+	}
+	if m != nil && m.Outdated != nil {
+		w.raw(`"outdated":`)
+		w.bool(m.GetOutdated())
+	}
+	if m != nil && m.Sequence != nil {
+		w.raw(`"sequence":`)
+		w.uint64(m.GetSequence())
 	}
 	w.end('}')
 }
@@ -131,6 +145,23 @@ func (w *plainWriter) rejection(m *headroomv1.Rejection) {
 	if m != nil && m.EarlierMayBeLive != nil {
 		w.raw(`"earlierMayBeLive":`)
 		w.bool(m.GetEarlierMayBeLive())
+	}
+	w.end('}')
+}
+
+func (w *plainWriter) reserveResponse(m *headroomv1.ReserveResponse) {
+	w.raw(`{`)
+	if _, set := m.GetResult().(*headroomv1.ReserveResponse_Admitted); set {
+		w.raw(`"admitted":`)
+		w.reservation(m.GetAdmitted())
+	}
+	if _, set := m.GetResult().(*headroomv1.ReserveResponse_Rejected); set {
+		w.raw(`"rejected":`)
+		w.rejection(m.GetRejected())
+	}
+	if m != nil && m.ExpiresIn != nil {
+		w.raw(`"expiresIn":`)
+		w.duration(m.GetExpiresIn())
 	}
 	w.end('}')
 }
@@ -247,6 +278,14 @@ func (w *plainWriter) result(m *headroomv1.Result) {
 	if m != nil && m.ExpiresIn != nil {
 		w.raw(`"expiresIn":`)
 		w.duration(m.GetExpiresIn())
+	}
+	if m != nil && m.Standing != nil {
+		w.raw(`"standing":`)
+		w.reservation(m.GetStanding())
+	}
+	if m != nil && m.Sequence != nil {
+		w.raw(`"sequence":`)
+		w.uint64(m.GetSequence())
 	}
 	w.end('}')
 }
@@ -383,10 +422,12 @@ func (w *plainWriter) recentRejection(m *headroomv1.RecentRejection) {
 
 func (r *plainReader) message(m any) {
 	switch m := m.(type) {
-	case *headroomv1.ReserveRequest:
-		r.reserveRequest(m)
+	case *headroomv1.EnsureRequest:
+		r.ensureRequest(m)
 	case *headroomv1.Option:
 		r.option(m)
+	case *headroomv1.ReserveRequest:
+		r.reserveRequest(m)
 	case *headroomv1.ReleaseRequest:
 		r.releaseRequest(m)
 	case *headroomv1.ExtendRequest:
@@ -408,6 +449,84 @@ func (r *plainReader) message(m any) {
 	default:
 		r.decline()
 	}
+}
+
+func (r *plainReader) ensureRequest(m *headroomv1.EnsureRequest) *headroomv1.EnsureRequest {
+	m.Reset()
+	var seen fieldSet
+	for more := r.open('{', '}'); more; more = r.next('}') {
+		switch string(r.key()) {
+		case "id":
+			r.once(&seen, 1<<0)
+			m.Id = r.string()
+		case "sequence":
+			r.once(&seen, 1<<1)
+			m.Sequence = r.uint64()
+		case "path":
+			r.once(&seen, 1<<2)
+			m.Path = r.string()
+		case "links":
+			r.once(&seen, 1<<3)
+			for more := r.open('[', ']'); more; more = r.next(']') {
+				m.Links = append(m.Links, r.string())
+			}
+		case "kbps":
+			r.once(&seen, 1<<4)
+			m.Kbps = r.uint32()
+		case "ttl":
+			r.once(&seen, 1<<5)
+			m.Ttl = r.duration()
+		case "class":
+			r.once(&seen, 1<<6)
+			m.Class = r.string()
+		case "group":
+			r.once(&seen, 1<<7)
+			m.Group = r.string()
+		case "options":
+			r.once(&seen, 1<<8)
+			for more := r.open('[', ']'); more; more = r.next(']') {
+				m.Options = append(m.Options, r.option(new(headroomv1.Option)))
+			}
+		case "owner":
+			r.once(&seen, 1<<9)
+			m.Owner = r.string()
+		case "wait":
+			r.once(&seen, 1<<10)
+			m.Wait = r.duration()
+		case "tenant":
+			r.once(&seen, 1<<11)
+			m.Tenant = r.string()
+		default:
+			r.decline()
+		}
+	}
+	return m
+}
+
+func (r *plainReader) option(m *headroomv1.Option) *headroomv1.Option {
+	m.Reset()
+	var seen fieldSet
+	for more := r.open('{', '}'); more; more = r.next('}') {
+		switch string(r.key()) {
+		case "path":
+			r.once(&seen, 1<<0)
+			m.Path = r.string()
+		case "links":
+			r.once(&seen, 1<<1)
+			for more := r.open('[', ']'); more; more = r.next(']') {
+				m.Links = append(m.Links, r.string())
+			}
+		case "kbps":
+			r.once(&seen, 1<<2)
+			m.Kbps = r.uint32()
+		case "group":
+			r.once(&seen, 1<<3)
+			m.Group = r.string()
+		default:
+			r.decline()
+		}
+	}
+	return m
 }
 
 func (r *plainReader) reserveRequest(m *headroomv1.ReserveRequest) *headroomv1.ReserveRequest {
@@ -473,32 +592,6 @@ func (r *plainReader) reserveRequest(m *headroomv1.ReserveRequest) *headroomv1.R
 	return m
 }
 
-func (r *plainReader) option(m *headroomv1.Option) *headroomv1.Option {
-	m.Reset()
-	var seen fieldSet
-	for more := r.open('{', '}'); more; more = r.next('}') {
-		switch string(r.key()) {
-		case "path":
-			r.once(&seen, 1<<0)
-			m.Path = r.string()
-		case "links":
-			r.once(&seen, 1<<1)
-			for more := r.open('[', ']'); more; more = r.next(']') {
-				m.Links = append(m.Links, r.string())
-			}
-		case "kbps":
-			r.once(&seen, 1<<2)
-			m.Kbps = r.uint32()
-		case "group":
-			r.once(&seen, 1<<3)
-			m.Group = r.string()
-		default:
-			r.decline()
-		}
-	}
-	return m
-}
-
 func (r *plainReader) releaseRequest(m *headroomv1.ReleaseRequest) *headroomv1.ReleaseRequest {
 	m.Reset()
 	var seen fieldSet
@@ -516,6 +609,9 @@ func (r *plainReader) releaseRequest(m *headroomv1.ReleaseRequest) *headroomv1.R
 		case "note":
 			r.once(&seen, 1<<3)
 			m.Note = r.uint32()
+		case "sequence":
+			r.once(&seen, 1<<4)
+			m.Sequence = r.uint64()
 		default:
 			r.decline()
 		}
@@ -695,6 +791,9 @@ func (r *plainReader) operation(m *headroomv1.Operation) *headroomv1.Operation {
 		case "get":
 			r.once(&seen, 1<<0)
 			m.Call = &headroomv1.Operation_Get{Get: r.getRequest(new(headroomv1.GetRequest))}
+		case "ensure":
+			r.once(&seen, 1<<0)
+			m.Call = &headroomv1.Operation_Ensure{Ensure: r.ensureRequest(new(headroomv1.EnsureRequest))}
 		default:
 			r.decline()
 		}

@@ -36,6 +36,9 @@ func (r *refusals) TurnedDown(p *plan.Plan, a *call.Answer) {
 	var reason string
 	switch a.Outcome {
 	case call.Rejected:
+		if a.Reason == call.RejectedBefore { // That rejection has been counted.
+			return
+		}
 		reason = reasonNames[a.Reason]
 	case call.Denied, call.Overloaded:
 		reason = outcomeNames[a.Outcome]

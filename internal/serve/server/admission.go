@@ -36,6 +36,7 @@ func (a *admission) register(s *rpc.Server, r routes) {
 	v1.RegisterAdmissionServiceServer(s, v1.UnimplementedAdmissionServiceServer{}) // This is for reflection.
 
 	serveOperation(a, s, r, v1.AdmissionService_Reserve_FullMethodName, reserveRequest, reserveResponse)
+	serveOperation(a, s, r, v1.AdmissionService_Ensure_FullMethodName, ensureRequest, ensureResponse)
 	serveOperation(a, s, r, v1.AdmissionService_Release_FullMethodName, releaseRequest, releaseResponse)
 	serveOperation(a, s, r, v1.AdmissionService_Extend_FullMethodName, extendRequest, extendResponse)
 	serveOperation(a, s, r, v1.AdmissionService_Modify_FullMethodName, modifyRequest, modifyResponse)
@@ -100,7 +101,7 @@ func (a *admission) answered(op call.Op, answer *call.Answer) {
 	if op == call.Reserve && a.awaitsDate(answer) {
 		return
 	}
-	turnsDown := answer.Outcome.Refuses() && callNames[op] != "" || op == call.Reserve && failed(answer)
+	turnsDown := answer.Outcome.Refuses() && callNames[op] != "" || op.Creates() && failed(answer)
 	if saysWhat := answer.Reservation.ID != ""; turnsDown && saysWhat {
 		a.turnedDown(op, answer)
 	}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"strings"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -29,17 +30,19 @@ var errorCodes = [call.Outcomes]codes.Code{
 	call.Outdated:    codes.Aborted,
 	call.Denied:      codes.PermissionDenied,
 	call.Aborted:     codes.Aborted,
+	call.Unsupported: codes.Unimplemented,
 }
 
-var reasons = [call.Reasons]v1.Reason{
-	call.LinkFull:      v1.Reason_REASON_LINK_FULL,
-	call.QuotaOnItsWay: v1.Reason_REASON_QUOTA_ON_ITS_WAY,
-	call.CutOff:        v1.Reason_REASON_CUT_OFF,
-	call.CatchingUp:    v1.Reason_REASON_CATCHING_UP,
-	call.ClockSuspect:  v1.Reason_REASON_CLOCK_SUSPECT,
-	call.LinkDown:      v1.Reason_REASON_LINK_DOWN,
-	call.Kept:          v1.Reason_REASON_KEPT,
-	call.OverLimit:     v1.Reason_REASON_OVER_LIMIT,
+var reasons = [...]v1.Reason{
+	call.LinkFull:       v1.Reason_REASON_LINK_FULL,
+	call.QuotaOnItsWay:  v1.Reason_REASON_QUOTA_ON_ITS_WAY,
+	call.CutOff:         v1.Reason_REASON_CUT_OFF,
+	call.CatchingUp:     v1.Reason_REASON_CATCHING_UP,
+	call.ClockSuspect:   v1.Reason_REASON_CLOCK_SUSPECT,
+	call.LinkDown:       v1.Reason_REASON_LINK_DOWN,
+	call.Kept:           v1.Reason_REASON_KEPT,
+	call.OverLimit:      v1.Reason_REASON_OVER_LIMIT,
+	call.RejectedBefore: v1.Reason_REASON_REJECTED_BEFORE,
 }
 
 var limitKinds = [...]v1.Limit{call.OwnerLimit: v1.Limit_LIMIT_OWNER, call.TenantLimit: v1.Limit_LIMIT_TENANT}
@@ -64,13 +67,13 @@ var kinds = [...]v1.Kind{
 // released is shared by every release, as it is only read.
 var released = &v1.Result{Result: &v1.Result_Released{Released: &v1.ReleaseResponse{}}}
 
-func failed(a *call.Answer) bool { return a.Outcome > call.Rejected }
+func failed(a *call.Answer) bool { return a.Outcome.Failed() }
 
 func cause(a *call.Answer) string {
 	return strings.ToValidUTF8(a.Cause[:min(len(a.Cause), maxCauseBytes)], "\uFFFD")
 }
 
-// answerError is nil for the outcomes OK and Rejected.
+// answerError is nil for the outcomes OK, Rejected and Overtaken.
 func answerError(a *call.Answer) error {
 	if !failed(a) {
 		return nil
@@ -89,6 +92,7 @@ type shown struct {
 	reservation v1.Reservation
 	expiry      timestamppb.Timestamp
 	incarnation uint64
+	left        durationpb.Duration
 }
 
 // show sets every field, so s may have shown another reservation before.
@@ -102,8 +106,13 @@ func (s *shown) show(r *call.Reservation, p *plan.Plan) *shown {
 	if m.Incarnation = nil; r.Incarnation != 0 {
 		s.incarnation, m.Incarnation = uint64(r.Incarnation), &s.incarnation
 	}
-	s.admitted.Admitted, s.result.Result, s.result.Outdated = m, &s.admitted, nil
+	s.admitted.Admitted, s.result.Result, s.result.Outdated, s.result.ExpiresIn = m, &s.admitted, nil, nil
 	return s
+}
+
+func (s *shown) showLeft(d time.Duration) *durationpb.Duration {
+	s.left.Seconds, s.left.Nanos = int64(d/time.Second), int32(d%time.Second)
+	return &s.left
 }
 
 func reservation(r *call.Reservation, p *plan.Plan) *v1.Reservation {
@@ -191,14 +200,16 @@ func (b *batch) result(op call.Op, a *call.Answer) *v1.Result {
 			failure.Overdue = reservation(&a.Reservation, a.Plan)
 		}
 		return &v1.Result{Result: &v1.Result_Error{Error: failure}}
-	case a.Outcome == call.Rejected:
-		return &v1.Result{Result: &v1.Result_Rejected{Rejected: rejection(a)}}
+	case a.Outcome == call.Rejected, a.Outcome == call.Overtaken:
+		return unadmitted(a)
 	case op == call.Release:
 		return released
 	case op == call.Get:
 		return &v1.Result{Result: &v1.Result_Reservation{Reservation: reservation(&a.Reservation, a.Plan)}, ExpiresIn: durationpb.New(a.Left)}
 	}
-	result := &b.takeShown().show(&a.Reservation, a.Plan).result
-	result.Outdated = outdated(a)
-	return result
+	s := b.takeShown().show(&a.Reservation, a.Plan)
+	if s.result.Outdated = outdated(a); op == call.Ensure {
+		s.result.ExpiresIn = s.showLeft(a.Left)
+	}
+	return &s.result
 }

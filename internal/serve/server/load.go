@@ -68,14 +68,14 @@ func refusal(op call.Op, flaw flaw, room room) *call.Answer {
 	return nil
 }
 
-// longestHold is how long a Reserve may wait for its stream's turn. A Release on another connection can go by it, and keeps its
+// longestHold is how long a Reserve or an Ensure may wait for its stream's turn. A Release on another connection can go by it, and keeps its
 // id dead for only a minute. The rest of that is for the request's own wait, and for its way to the edge.
 const longestHold = call.DeadTime / 2
 
-var heldTooLong = call.Answer{Outcome: call.Overloaded, Cause: "the edge is overloaded, and this Reserve has waited too long in its stream; send it again if it is still wanted"}
+var heldTooLong = call.Answer{Outcome: call.Overloaded, Cause: "the edge is overloaded, and this request has waited too long in its stream; send it again if it is still wanted"}
 
 func refusalIfLate(op call.Op, late bool) *call.Answer {
-	if late && op == call.Reserve {
+	if late && op.Creates() {
 		return &heldTooLong
 	}
 	return nil

@@ -23,7 +23,7 @@ const (
 	rejectionTextBytes = 256 // A request that failed may have a path or a class of any length.
 )
 
-var callNames = map[call.Op]string{call.Reserve: "reserve", call.Modify: "modify", call.Extend: "extend"}
+var callNames = map[call.Op]string{call.Reserve: "reserve", call.Ensure: "ensure", call.Modify: "modify", call.Extend: "extend"}
 
 // rejections remembers why each owner's latest requests were turned down. When it is full, the tenant that has the
 // most gives up the owner that it has heard of least lately. So a busy owner or tenant displaces only its own.

@@ -61,7 +61,7 @@ func checkText(name, text string, limit int) flaw {
 	return checkLength(name, text, limit)
 }
 
-// withChoices adds what Reserve and Modify have in common.
+// withChoices adds what Reserve, Ensure and Modify have in common.
 func withChoices(r *call.Request, options []*v1.Option, wait *durationpb.Duration) flaw {
 	if len(options) > call.MaxOptions {
 		return flaw(fmt.Sprintf("%d options are given; the limit is %d", len(options), call.MaxOptions))
@@ -100,6 +100,7 @@ func isTime(at *timestamppb.Timestamp) bool {
 
 func releaseRequest(r *call.Request, m *v1.ReleaseRequest) flaw {
 	r.Op, r.ID, r.Revision = call.Release, m.GetId(), call.Revision(m.GetRevision())
+	r.Sequence = call.Sequence(m.GetSequence())
 	nameTenant(r, m.GetTenant(), m.GetTenant() != "")
 	if m.GetNote() > uint32(call.MaxNote) {
 		return flaw(fmt.Sprintf("note is %d; the limit is %d", m.GetNote(), call.MaxNote))
@@ -193,6 +194,8 @@ func operationRequest(r *call.Request, op *v1.Operation) flaw {
 	switch m := op.GetCall().(type) {
 	case *v1.Operation_Reserve:
 		return reserveRequest(r, m.Reserve)
+	case *v1.Operation_Ensure:
+		return ensureRequest(r, m.Ensure)
 	case *v1.Operation_Release:
 		return releaseRequest(r, m.Release)
 	case *v1.Operation_Extend:
@@ -203,5 +206,5 @@ func operationRequest(r *call.Request, op *v1.Operation) flaw {
 		return getRequest(r, m.Get)
 	}
 	r.AllTenants = true
-	return "an operation needs one of reserve, release, extend, modify and get"
+	return "an operation needs one of reserve, ensure, release, extend, modify and get"
 }

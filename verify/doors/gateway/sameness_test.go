@@ -33,6 +33,7 @@ import (
 
 const (
 	admitted = `{"id":"@a","path":"p","kbps":64,"ttl":"3000s","owner":"@","wait":"10s"}`
+	ensured  = `{"id":"@e","sequence":"5","path":"p","kbps":64,"ttl":"3000s","owner":"@","wait":"10s"}`
 	mixed    = `{"reserve":` + admitted + `},{"get":{"id":"@nope"}},{"extend":{"id":"@a","ttl":"3100s"}},{}`
 )
 
@@ -51,7 +52,11 @@ var samples = map[string][]string{
 		admitted, strings.Replace(admitted, "64", "65", 1), strings.Replace(admitted, "@a", "@b", 1), strings.Replace(admitted, "@a", `@ 100% ü\"`, 1),
 		`{"id":"@c","path":"iptv","kbps":99000,"ttl":"60s","owner":"@"}`, `{"id":"@d","path":"nö 100%","kbps":1,"ttl":"60s"}`, `{"id":` + tooLong + `}`,
 	},
-	"Release":          {`{"id":"@b"}`, `{"id":"@a","revision":"1"}`},
+	"Ensure": {
+		ensured, strings.Replace(ensured, `"5"`, `"4"`, 1), strings.Replace(ensured, "64", "65", 1), strings.Replace(ensured, "@e", "@a", 1),
+		`{"id":"@e","sequence":"6","path":"iptv","kbps":99000,"ttl":"3000s","owner":"@"}`,
+	},
+	"Release":          {`{"id":"@b"}`, `{"id":"@e","sequence":"7"}`, `{"id":"@a","revision":"1"}`},
 	"Extend":           {`{"id":"@a","ttl":"3200s"}`, `{"id":"@b","ttl":"3200s"}`, `{"id":"@a","ttl":"-1s"}`},
 	"Modify":           {`{"id":"@a","kbps":32}`, `{"id":"@a","kbps":16,"revision":"1"}`, `{"id":"@nope","kbps":1}`},
 	"Get":              {`{"id":"@a"}`, `{"id":"@nope"}`, `{"id":"game","tenant":"isp-b"}`, `{"id":"` + strings.Repeat("y", 3000) + `"}`},
