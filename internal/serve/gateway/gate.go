@@ -94,6 +94,7 @@ func (g *gate) decide(header http.Header, r *http.Request) error {
 	defer t.end()
 	clock, _ := g.clocks.LoadOrStore(to.node.ID, new(edgeClock))
 	v.edge, v.clock = t, clock.(*edgeClock)
+	v.claims = v.ttl <= longestClaimed && g.Topology.Directory().ServesEnsure()
 	ctx, cancel := context.WithTimeout(r.Context(), gatePatience)
 	defer cancel()
 	return v.keep(ctx)

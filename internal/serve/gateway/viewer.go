@@ -33,6 +33,7 @@ const (
 var (
 	errNoIDLeft = status.Error(codes.FailedPrecondition, "the id has ended too often in the last minute")
 	errNotOwn   = status.Error(codes.FailedPrecondition, "the id is live for another owner")
+	errRaced    = status.Error(codes.Aborted, "another request has admitted the id meanwhile")
 )
 
 type rejectedError struct{ *v1.Rejection }
@@ -47,7 +48,7 @@ func (e rejectedError) GRPCStatus() *status.Status {
 
 // viewer is one request at the gate. A player never releases, so its reservation is short, and lives by being asked about.
 //
-// One who pauses comes back with an id that has ended, which the edge will not admit for a minute. So each has a
+// Its own id may be live on another path, or have ended so that the edge will not admit it for a minute. So each has a
 // fixed series of ids, of which the first is its own. Any gateway finds the live one by looking, and otherwise admits the first that
 // has not ended, so requests that race agree on it. A viewer has one of them for each path, since a piece may still be on the last one.
 type viewer struct {
@@ -55,6 +56,7 @@ type viewer struct {
 	kbps                   uint32
 	ttl                    time.Duration
 
+	claims     bool // It may be admitted in one call.
 	edge       *trip
 	clock      *edgeClock
 	waitsUntil time.Time // It waits for quota until then.
@@ -100,7 +102,7 @@ func (v *viewer) keep(ctx context.Context) error {
 			time.Sleep(pause) // Another request for the id has ended this one's wait.
 		case rejected.GetReason() == v1.Reason_REASON_LINK_DOWN && time.Until(v.waitsUntil) > 0:
 			time.Sleep(min(reroutePause, time.Until(v.waitsUntil))) // A cluster with an inventory is about to route around the link.
-		case v.returning && !waited && slices.Contains(noRoom, rejected.GetReason()):
+		case v.returning && !waited && lacksRoom(rejected.Rejection):
 			waited = true
 			time.Sleep(freedWithin) // Its own last reservation may be in the way.
 		case slices.Contains(raced, status.Code(err)) && races < mostRaces:
@@ -111,12 +113,17 @@ func (v *viewer) keep(ctx context.Context) error {
 	}
 }
 
-var noRoom = []v1.Reason{v1.Reason_REASON_LINK_FULL, v1.Reason_REASON_OVER_LIMIT}
+func lacksRoom(r *v1.Rejection) bool {
+	return r.GetReason() == v1.Reason_REASON_LINK_FULL || r.GetReason() == v1.Reason_REASON_OVER_LIMIT
+}
 
 // raced are the codes that say that a reservation began, changed or ended after it was looked for.
 var raced = []codes.Code{codes.AlreadyExists, codes.Aborted, codes.NotFound, codes.DataLoss}
 
 func (v *viewer) try(ctx context.Context) error {
+	if v.claims {
+		return v.tryClaim(ctx)
+	}
 	switch live, err := v.find(ctx); {
 	case err != nil:
 		return err
@@ -154,17 +161,25 @@ func (v *viewer) findAmong(ctx context.Context, from, to int) (*v1.Reservation, 
 			if v.elsewhere = append(v.elsewhere, overdue.Id); overdue.Owner == v.owner && overdue.Path == v.path {
 				v.overdue = overdue
 			}
-		case live != nil && live.Owner == v.owner && live.Path != v.path:
+		case live != nil && v.isElsewhere(live):
 			v.elsewhere = append(v.elsewhere, live.Id)
 		default:
 			if result.ExpiresIn != nil {
-				v.foundAt = live.GetExpiresAt().AsTime().Add(-result.ExpiresIn.AsDuration())
-				v.heldUntil = sent.Add(result.ExpiresIn.AsDuration())
+				v.found(live, result.ExpiresIn, sent)
 			}
 			return live, client.ResultError(result)
 		}
 	}
 	return nil, nil
+}
+
+func (v *viewer) isElsewhere(live *v1.Reservation) bool {
+	return live.Owner == v.owner && live.Path != v.path
+}
+
+// found takes the times in an answer that shows the viewer's reservation.
+func (v *viewer) found(live *v1.Reservation, left *durationpb.Duration, sent time.Time) {
+	v.foundAt, v.heldUntil = live.GetExpiresAt().AsTime().Add(-left.AsDuration()), sent.Add(left.AsDuration())
 }
 
 func (v *viewer) admit(ctx context.Context) error {
@@ -176,6 +191,9 @@ func (v *viewer) admit(ctx context.Context) error {
 	for n := range v.ids() {
 		if request.Id = v.nthID(n); slices.Contains(v.elsewhere, request.Id) {
 			continue
+		}
+		if err := v.anchor(ctx, request.Id); err != nil {
+			return err
 		}
 		sent := stopwatch.Now()
 		switch answer, err := reserve(ctx, request); {
@@ -269,6 +287,9 @@ func (v *viewer) extendIfDue(ctx context.Context, live *v1.Reservation) (err err
 
 // extend returns nothing after a rejection, as long as the old expiry leaves the half of a ttl that a piece may take.
 func (v *viewer) extend(ctx context.Context, live *v1.Reservation) (*v1.Reservation, error) {
+	if err := v.anchor(ctx, live.Id); err != nil {
+		return nil, err
+	}
 	request := &v1.ExtendRequest{Id: live.Id, Revision: live.Revision, Until: &v1.ExtendRequest_Ttl{Ttl: durationpb.New(v.ttl)}}
 	sent, answer := stopwatch.Now(), new(v1.ExtendResponse)
 	err := v.edge.Invoke(ctx, v1.AdmissionService_Extend_FullMethodName, request, answer)

@@ -84,10 +84,11 @@ func (j *judge) viewings(feed history.Feed, prefix string) map[string][]viewing 
 		if !strings.HasPrefix(e.Got.ID, prefix) {
 			continue
 		}
-		id, _, again := strings.Cut(e.Got.ID, "~again-")
+		id, _, _ := strings.Cut(e.Got.ID, "~again-")
 		if i, seen := latest[e.Got.ID]; seen {
 			viewings[id][i].to = min(viewings[id][i].to, e.At)
-		} else if again {
+		}
+		if e.Kind == history.Admitted && len(viewings[id]) > 0 {
 			j.Evidence[Returns]++
 		}
 		if !ends(e) {

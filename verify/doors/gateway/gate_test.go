@@ -96,7 +96,8 @@ func TestFFmpegPlaysThroughNginxOnlyWhatFitsTheLink(t *testing.T) {
 	bob.Signal(syscall.SIGCONT)
 	ann.Signal(syscall.SIGCONT)
 	ann.Await(func() error {
-		return rig.Unless(len(eventsOf(t, edge, "ann~again-1", v1.Kind_KIND_CHANGED)) > 0, "her second reservation has not been renewed")
+		admits, changes := eventsOf(t, edge, "ann", v1.Kind_KIND_ADMITTED), eventsOf(t, edge, "ann", v1.Kind_KIND_CHANGED)
+		return rig.Unless(len(admits) == 2 && len(changes) > 0 && changes[len(changes)-1].Sequence > admits[1].Sequence, "her second reservation has not been renewed")
 	})
 	rig.Check(t, holds(t, edge, 10_000))
 	rig.Check(t, rig.Unless(!strings.Contains(ann.Output()+bob.Output(), "403 Forbidden"), "a viewer who was admitted missed a segment"))
@@ -114,6 +115,13 @@ func TestFFmpegPlaysThroughNginxOnlyWhatFitsTheLink(t *testing.T) {
 
 func TestRequestsThatRaceAtTwoGatesShareOneReservation(t *testing.T) {
 	t.Parallel()
+	for _, ttl := range []string{"50s", "10m"} { // Only the shorter is admitted in one call.
+		t.Run(ttl, func(t *testing.T) { raceAtTwoGates(t, ttl) })
+	}
+}
+
+func raceAtTwoGates(t *testing.T, ttl string) {
+	t.Parallel()
 	c := rig.StartCluster(t, network)
 	gates, edge := []*rig.Gateway{c.StartGateway(), c.StartGateway()}, c.Client("e1")
 	id := strings.Repeat("v", 128)
@@ -122,7 +130,7 @@ func TestRequestsThatRaceAtTwoGatesShareOneReservation(t *testing.T) {
 		var all sync.WaitGroup
 		for i := range 16 {
 			all.Go(func() {
-				if err := has(fetch(http.DefaultClient, gates[i%2].URL+"/gate?ttl=10m&id="+id+terms, "", api.SubscriberHeader, "10.1.0.7"), want); err != nil {
+				if err := has(fetch(http.DefaultClient, gates[i%2].URL+"/gate?ttl="+ttl+"&id="+id+terms, "", api.SubscriberHeader, "10.1.0.7"), want); err != nil {
 					t.Errorf("%s: %v", terms, err)
 				}
 			})
