@@ -77,7 +77,7 @@ func main() {
 		return
 	}
 	keys := must(os.MkdirTemp("", "lanes"))
-	defer os.RemoveAll(keys)
+	defer func() { check(os.RemoveAll(keys)) }()
 	authority := must(pki.NewAuthority("lanes"))
 	check(os.WriteFile(filepath.Join(keys, "ca"), authority.CertPEM(), 0o600))
 	var records [2]record

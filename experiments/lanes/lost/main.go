@@ -197,7 +197,7 @@ func await(try func() error) {
 // setLine takes the edge's line down or up, without the milliseconds that starting a program would take.
 func setLine(flags uint16) {
 	fd := must(unix.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0))
-	defer unix.Close(fd)
+	defer func() { check(unix.Close(fd)) }()
 	request := must(unix.NewIfreq("line"))
 	request.SetUint16(flags)
 	check(unix.IoctlIfreq(fd, unix.SIOCSIFFLAGS, request))
