@@ -201,6 +201,7 @@ func (d *driver) loaded(log disk.LogID, c disk.Contents) {
 func (d *driver) with(f func(*node.Node)) {
 	defer exitOnPanic()
 	d.begin()
+	d.node.Stir()
 	f(d.node)
 	d.end()
 }
