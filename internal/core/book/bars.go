@@ -74,11 +74,6 @@ func (b *Book) dropBar(k Key) {
 // Sequenced returns the number of live entries that have a sequence.
 func (b *Book) Sequenced() int { return b.sequenced }
 
-// countSequence takes the news that a slot's sequence changes. A vacant slot has none.
-func (b *Book) countSequence(was, is call.Sequence) {
-	b.sequenced += int(min(is, 1)) - int(min(was, 1))
-}
-
 // AppendTombstone appends the record of an End, and of the SetBar that follows it.
 func AppendTombstone(buf []byte, k Key, until unit.Time, bar Bar) []byte {
 	if bar.Sequence == 0 {

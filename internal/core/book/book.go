@@ -92,38 +92,6 @@ const (
 	Dead
 )
 
-// slot is an Entry with its key and text, ordered to waste no padding.
-type slot struct {
-	key       Key
-	rate      unit.Kbps
-	expires   unit.Time
-	terms     uint64
-	began     unit.Time
-	revision  call.Revision
-	asked     uint64
-	sequence  call.Sequence
-	route     Route
-	text      textRef // In a vacant slot it is the next vacant slot's number plus one.
-	textLen   uint16
-	groupLen  uint8
-	ownerLen  uint8
-	tenantLen uint8
-	stranded  bool
-}
-
-func (b *Book) entry(s *slot) Entry {
-	return Entry{
-		Rate: s.rate, Route: s.route, Expires: s.expires, Terms: s.terms, Began: s.began, Revision: s.revision, Asked: s.asked, Sequence: s.sequence,
-		Stranded: s.stranded, GroupLen: s.groupLen, OwnerLen: s.ownerLen, TenantLen: s.tenantLen, Hold: b.holds.of(s.key),
-	}
-}
-
-func (s *slot) set(e Entry) {
-	s.rate, s.route, s.expires, s.terms = e.Rate, e.Route, e.Expires, e.Terms
-	s.began, s.stranded, s.groupLen, s.ownerLen = e.Began, e.Stranded, e.GroupLen, e.OwnerLen
-	s.revision, s.asked, s.sequence, s.tenantLen = e.Revision, e.Asked, e.Sequence, e.TenantLen
-}
-
 // Book is the table. It is not safe for concurrent use.
 type Book struct {
 	// Due, if set, may give an entry a later place in the order of expiry. It is given the Term.
@@ -167,7 +135,7 @@ func (b *Book) Dead() int { return b.dead.count }
 // What an entry and a tombstone take of memory, apart from the text. Each includes a cell of the
 // index when that is at its emptiest.
 const (
-	entryMemory     = 116
+	entryMemory     = 84
 	tombstoneMemory = 48
 )
 
@@ -237,19 +205,17 @@ func (b *Book) Text(k Key) []byte {
 	return b.textOf(b.slots.At(r.number()))
 }
 
-func (b *Book) textOf(s *slot) []byte { return b.texts.get(s.text, int(s.textLen)) }
-
 // Put makes k live with the given entry, whatever its state was. It copies the text, which must not
 // be the book's own. A replaced entry keeps its place in the order of Scan.
-func (b *Book) Put(k Key, text string, e Entry) { put(b, k, text, e) }
+func (b *Book) Put(k Key, text string, e Entry) { put(b, k, text, &e) }
 
 // PutBytes is Put for a text in bytes.
-func (b *Book) PutBytes(k Key, text []byte, e Entry) { put(b, k, text, e) }
+func (b *Book) PutBytes(k Key, text []byte, e Entry) { put(b, k, text, &e) }
 
-func put[T string | []byte](b *Book, k Key, text T, e Entry) {
+func put[T string | []byte](b *Book, k Key, text T, e *Entry) {
 	b.pacer.Spend(work.Lookup)
 	p, r := b.locate(k)
-	n := r.number()
+	n, form := r.number(), shapeOf(e, len(text))
 	b.holds.set(k, e.Hold)
 	if r == nowhere || r.dead() {
 		if r.dead() {
@@ -258,31 +224,31 @@ func put[T string | []byte](b *Book, k Key, text T, e Entry) {
 		}
 		n = b.fillSlot()
 		b.index.set(p, liveRef(n))
-	} else if s := b.slots.At(n); s.groupLen|s.ownerLen|e.GroupLen|e.OwnerLen != 0 {
+	} else if s := b.slots.At(n); s.shape != form || s.groupLen != e.GroupLen || s.ownerLen != e.OwnerLen ||
+		e.GroupLen|e.OwnerLen != 0 && string(b.textOf(s)) != string(text) { // The rest of the text is what the key stands for.
 		b.dropText(s)
-	} else { // The text is only the id, which is there already.
-		b.countSequence(s.sequence, e.Sequence)
-		s.set(e)
+	} else {
+		b.set(s, e)
 		b.schedule(n, e.Expires)
 		b.state(n)
 		return
 	}
 	s := b.slots.At(n)
-	s.key, s.text, s.textLen = k, b.texts.add(rackOf(&b.texts, TenantOf(text, &e)), len(text)), uint16(len(text))
-	b.countSequence(s.sequence, e.Sequence)
-	s.set(e)
+	s.key, s.shape, s.text = k, form, b.texts.add(rackOf(&b.texts, TenantOf(text, e)), len(text), form.extraLen())
+	b.set(s, e)
 	b.schedule(n, e.Expires)
 	b.state(n)
 	b.textBytes += len(text)
+	b.sequenced += form.sequences()
 	kept := b.textOf(s)
 	copy(kept, text)
 	if e.OwnerLen > 0 {
-		_, _, owner := Split(kept, &e)
+		_, _, owner := Split(kept, e)
 		b.owners.set(n, tagOf(owner))
 	}
 	if e.TenantLen > 0 || b.tenants.Len() > 0 {
 		b.tenants.Extend(b.slots.Len())
-		b.tenants.set(n, tagOf(TenantOf(kept, &e)))
+		b.tenants.set(n, tagOf(TenantOf(kept, e)))
 	}
 }
 
@@ -306,8 +272,9 @@ func (b *Book) state(slot uint32) {
 func (b *Book) Unstate() { b.era++ }
 
 func (b *Book) dropText(s *slot) {
-	b.texts.remove(s.text, int(s.textLen))
-	b.textBytes -= int(s.textLen)
+	b.texts.remove(s.text, s.shape.textLen(), s.shape.extraLen())
+	b.textBytes -= s.shape.textLen()
+	b.sequenced -= s.shape.sequences()
 }
 
 // End makes k dead until the given time at least. A later time than it has makes a new tombstone, so
@@ -441,6 +408,5 @@ func (b *Book) vacate(n uint32) {
 	in.covered &= in.filled
 	b.live--
 	b.holds.set(s.key, Hold{})
-	b.countSequence(s.sequence, 0)
-	s.sequence, s.text, b.vacant = 0, textRef(b.vacant), n+1
+	s.text, b.vacant = textRef(b.vacant), n+1
 }

@@ -48,6 +48,12 @@ func (w *twin) change(k Key) {
 	switch n := w.rand.IntN(10); {
 	case n < 5:
 		e := Entry{unit.Kbps(w.rand.Int64()), Route(w.rand.Uint32()), w.now + unit.Time(w.rand.IntN(9999)), w.rand.Uint64(), unit.Time(w.rand.Uint64() >> w.rand.IntN(80)), call.Revision(w.rand.Uint64() >> w.rand.IntN(80)), w.rand.Uint64() >> w.rand.IntN(128), call.Sequence(n % 3), Hold{Since: unit.Time(w.rand.IntN(2))}, n == 1, false, 0, 0, 0}
+		if w.rand.IntN(2) == 0 {
+			e.Rate %= 1 << 32
+		}
+		if w.rand.IntN(2) == 0 {
+			e.Revision = call.FirstRevision(e.Began)
+		}
 		group, owner := strings.Repeat("g", max(0, w.rand.IntN(3*call.MaxGroupBytes)-2*call.MaxGroupBytes)), owners[w.rand.IntN(len(owners))]
 		w.text[k] = string(AppendText(nil, &e, w.name[k], group, owner))
 		w.book.Put(k, w.text[k], e)

@@ -73,7 +73,7 @@ type textStore struct {
 // rack is one tenant's pages. One text keeps a whole page in use, so tenants share none, and each is charged for its own.
 type rack struct {
 	tenant unit.Tenant
-	open   [maxTextBytes/textStep + 2][]uint32 // For each width in steps, these pages have a vacant cell.
+	open   [(maxTextBytes+maxExtraBytes)/textStep + 2][]uint32 // For each width in steps, these pages have a vacant cell.
 	pages  int
 	vacant int // So many of their bytes hold no text.
 }
@@ -114,8 +114,14 @@ func (s *textStore) get(r textRef, length int) []byte {
 	return s.pages[r/cellsPerPage].data[r%cellsPerPage*textStep:][:length]
 }
 
-func (s *textStore) add(to *rack, length int) textRef {
-	steps := stepsOf(length)
+// tenantLen is the length of the name of the tenant that has a text.
+func (s *textStore) tenantLen(r textRef) uint8 {
+	return uint8(len(s.pages[r/cellsPerPage].rack.tenant))
+}
+
+// add makes room for a text, and for some extra bytes after it. Those count as vacant, so that their tenant is charged for them.
+func (s *textStore) add(to *rack, length, extra int) textRef {
+	steps := stepsOf(length + extra)
 	if len(to.open[steps]) == 0 {
 		number := s.emptyPage()
 		s.pages[number].rack, to.pages, to.vacant = to, to.pages+1, to.vacant+textPageSize
@@ -138,8 +144,8 @@ func (s *textStore) add(to *rack, length int) textRef {
 	return textRef(number*cellsPerPage + uint32(at))
 }
 
-func (s *textStore) remove(r textRef, length int) {
-	steps, number, at := stepsOf(length), uint32(r/cellsPerPage), uint16(r%cellsPerPage)
+func (s *textStore) remove(r textRef, length, extra int) {
+	steps, number, at := stepsOf(length+extra), uint32(r/cellsPerPage), uint16(r%cellsPerPage)
 	p := &s.pages[number]
 	if p.full(steps) {
 		s.list(number, steps)

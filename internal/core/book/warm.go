@@ -30,7 +30,7 @@ func (b *Book) warm(keys []Key, ending bool) {
 		}
 		for _, number := range live {
 			s := b.slots.At(number)
-			sum += uint32(s.key[0]) + uint32(s.textLen) + uint32(b.blocks.At(number/blockSize).filled)
+			sum += uint32(s.key[0]) + uint32(s.shape) + uint32(b.blocks.At(number/blockSize).filled)
 		}
 		if !ending {
 			live = nil
