@@ -1090,7 +1090,9 @@ type EdgeSummary struct {
 	// Unset if it has none, or that is not known.
 	Overdue *Overdue `protobuf:"bytes,50,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// It answers although its home steward has not checked it in, and admits until this time.
-	AloneUntil    *timestamppb.Timestamp `protobuf:"bytes,190,opt,name=alone_until,json=aloneUntil,proto3" json:"alone_until,omitempty"`
+	AloneUntil *timestamppb.Timestamp `protobuf:"bytes,190,opt,name=alone_until,json=aloneUntil,proto3" json:"alone_until,omitempty"`
+	// Under short_ttl, a silent edge's slack and the room of its short reservations return soon after this. Unset once they have.
+	ShortHorizon  *timestamppb.Timestamp `protobuf:"bytes,80,opt,name=short_horizon,json=shortHorizon,proto3" json:"short_horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1289,6 +1291,13 @@ func (x *EdgeSummary) GetOverdue() *Overdue {
 func (x *EdgeSummary) GetAloneUntil() *timestamppb.Timestamp {
 	if x != nil {
 		return x.AloneUntil
+	}
+	return nil
+}
+
+func (x *EdgeSummary) GetShortHorizon() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ShortHorizon
 	}
 	return nil
 }
@@ -1751,9 +1760,12 @@ type Holder struct {
 	// Set if it is frozen: the quota returns to the pool soon after this, later only if its steward was down.
 	ReturnsAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=returns_at,json=returnsAt,proto3" json:"returns_at,omitempty"`
 	// A refounded steward does not know what this edge holds, so quota_kbps is zero.
-	Unknown       bool `protobuf:"varint,6,opt,name=unknown,proto3" json:"unknown,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unknown bool `protobuf:"varint,6,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	// Under short_ttl, so much of a frozen holder's quota returns already soon after brief_returns_at.
+	BriefKbps      float64                `protobuf:"fixed64,80,opt,name=brief_kbps,json=briefKbps,proto3" json:"brief_kbps,omitempty"`
+	BriefReturnsAt *timestamppb.Timestamp `protobuf:"bytes,81,opt,name=brief_returns_at,json=briefReturnsAt,proto3" json:"brief_returns_at,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Holder) Reset() {
@@ -1826,6 +1838,20 @@ func (x *Holder) GetUnknown() bool {
 		return x.Unknown
 	}
 	return false
+}
+
+func (x *Holder) GetBriefKbps() float64 {
+	if x != nil {
+		return x.BriefKbps
+	}
+	return 0
+}
+
+func (x *Holder) GetBriefReturnsAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.BriefReturnsAt
+	}
+	return nil
 }
 
 type GetEdgeRequest struct {
@@ -2374,7 +2400,9 @@ type Fence struct {
 	// The time of the last record that the edge has of that start, or of one before it.
 	RestoredTo *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=restored_to,json=restoredTo,proto3" json:"restored_to,omitempty"`
 	// Until this time, the disk that held the quota may spend it after a reboot. Only never_again ends the fence sooner.
-	LeasedUntil   *timestamppb.Timestamp `protobuf:"bytes,190,opt,name=leased_until,json=leasedUntil,proto3" json:"leased_until,omitempty"`
+	LeasedUntil *timestamppb.Timestamp `protobuf:"bytes,190,opt,name=leased_until,json=leasedUntil,proto3" json:"leased_until,omitempty"`
+	// Under short_ttl, it shrinks then to what long reservations could use. Unset once it has.
+	ShrinksAt     *timestamppb.Timestamp `protobuf:"bytes,80,opt,name=shrinks_at,json=shrinksAt,proto3" json:"shrinks_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2447,6 +2475,13 @@ func (x *Fence) GetRestoredTo() *timestamppb.Timestamp {
 func (x *Fence) GetLeasedUntil() *timestamppb.Timestamp {
 	if x != nil {
 		return x.LeasedUntil
+	}
+	return nil
+}
+
+func (x *Fence) GetShrinksAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ShrinksAt
 	}
 	return nil
 }
@@ -2796,7 +2831,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\awaiting\x18\a \x03(\tR\awaiting\x12\x12\n" +
 	"\x04lost\x18\b \x03(\tR\x04lost\x12\x1c\n" +
 	"\tforgetful\x18\f \x01(\bR\tforgetful\x12\x18\n" +
-	"\aunasked\x18\r \x01(\rR\aunasked\"\xd5\a\n" +
+	"\aunasked\x18\r \x01(\rR\aunasked\"\x96\b\n" +
 	"\vEdgeSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12+\n" +
@@ -2826,7 +2861,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\rstranded_kbps\x18) \x01(\x01R\fstrandedKbps\x12.\n" +
 	"\aoverdue\x182 \x01(\v2\x14.headroom.v1.OverdueR\aoverdue\x12<\n" +
 	"\valone_until\x18\xbe\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"aloneUntil\x1a9\n" +
+	"aloneUntil\x12?\n" +
+	"\rshort_horizon\x18P \x01(\v2\x1a.google.protobuf.TimestampR\fshortHorizon\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfe\x01\n" +
@@ -2876,7 +2912,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x05class\x18\x01 \x01(\tR\x05class\x12\x1d\n" +
 	"\n" +
 	"limit_kbps\x18\x02 \x01(\x01R\tlimitKbps\x12#\n" +
-	"\rreserved_kbps\x18\x03 \x01(\x01R\freservedKbps\"\xe2\x01\n" +
+	"\rreserved_kbps\x18\x03 \x01(\x01R\freservedKbps\"\xc7\x02\n" +
 	"\x06Holder\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x1d\n" +
 	"\n" +
@@ -2885,7 +2921,10 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x06health\x18\x04 \x01(\x0e2\x13.headroom.v1.HealthR\x06health\x129\n" +
 	"\n" +
 	"returns_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\treturnsAt\x12\x18\n" +
-	"\aunknown\x18\x06 \x01(\bR\aunknown\" \n" +
+	"\aunknown\x18\x06 \x01(\bR\aunknown\x12\x1d\n" +
+	"\n" +
+	"brief_kbps\x18P \x01(\x01R\tbriefKbps\x12D\n" +
+	"\x10brief_returns_at\x18Q \x01(\v2\x1a.google.protobuf.TimestampR\x0ebriefReturnsAt\" \n" +
 	"\x0eGetEdgeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\xf3\x0e\n" +
 	"\x0fGetEdgeResponse\x12\x0e\n" +
@@ -2946,7 +2985,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\aOverdue\x12\"\n" +
 	"\freservations\x18\x01 \x01(\rR\freservations\x12\x12\n" +
 	"\x04kbps\x18\x02 \x01(\x01R\x04kbps\x120\n" +
-	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\x9f\x02\n" +
+	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\xda\x02\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x129\n" +
 	"\n" +
@@ -2955,7 +2994,9 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\aearlier\x18\x04 \x01(\bR\aearlier\x12;\n" +
 	"\vrestored_to\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"restoredTo\x12>\n" +
-	"\fleased_until\x18\xbe\x01 \x01(\v2\x1a.google.protobuf.TimestampR\vleasedUntil\"\xf9\x02\n" +
+	"\fleased_until\x18\xbe\x01 \x01(\v2\x1a.google.protobuf.TimestampR\vleasedUntil\x129\n" +
+	"\n" +
+	"shrinks_at\x18P \x01(\v2\x1a.google.protobuf.TimestampR\tshrinksAt\"\xf9\x02\n" +
 	"\x05Share\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x18\n" +
 	"\asteward\x18\x02 \x01(\tR\asteward\x12\x1d\n" +
@@ -3078,47 +3119,50 @@ var file_headroom_v1_status_proto_depIdxs = []int32{
 	28, // 19: headroom.v1.EdgeSummary.last_heard:type_name -> google.protobuf.Timestamp
 	20, // 20: headroom.v1.EdgeSummary.overdue:type_name -> headroom.v1.Overdue
 	28, // 21: headroom.v1.EdgeSummary.alone_until:type_name -> google.protobuf.Timestamp
-	26, // 22: headroom.v1.Link.labels:type_name -> headroom.v1.Link.LabelsEntry
-	13, // 23: headroom.v1.GetLinkResponse.link:type_name -> headroom.v1.Link
-	17, // 24: headroom.v1.GetLinkResponse.holders:type_name -> headroom.v1.Holder
-	16, // 25: headroom.v1.GetLinkResponse.limits:type_name -> headroom.v1.ClassLimit
-	0,  // 26: headroom.v1.Holder.health:type_name -> headroom.v1.Health
-	28, // 27: headroom.v1.Holder.returns_at:type_name -> google.protobuf.Timestamp
-	29, // 28: headroom.v1.GetEdgeResponse.clock_offset:type_name -> google.protobuf.Duration
-	28, // 29: headroom.v1.GetEdgeResponse.doubt_until:type_name -> google.protobuf.Timestamp
-	12, // 30: headroom.v1.GetEdgeResponse.rejects:type_name -> headroom.v1.Rejects
-	22, // 31: headroom.v1.GetEdgeResponse.shares:type_name -> headroom.v1.Share
-	24, // 32: headroom.v1.GetEdgeResponse.backups:type_name -> headroom.v1.Backup
-	27, // 33: headroom.v1.GetEdgeResponse.labels:type_name -> headroom.v1.GetEdgeResponse.LabelsEntry
-	1,  // 34: headroom.v1.GetEdgeResponse.power_loss:type_name -> headroom.v1.PowerLoss
-	28, // 35: headroom.v1.GetEdgeResponse.restored_to:type_name -> google.protobuf.Timestamp
-	28, // 36: headroom.v1.GetEdgeResponse.last_heard:type_name -> google.protobuf.Timestamp
-	28, // 37: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
-	21, // 38: headroom.v1.GetEdgeResponse.fences:type_name -> headroom.v1.Fence
-	28, // 39: headroom.v1.GetEdgeResponse.no_new_ids_until:type_name -> google.protobuf.Timestamp
-	28, // 40: headroom.v1.GetEdgeResponse.dates_wanted_until:type_name -> google.protobuf.Timestamp
-	20, // 41: headroom.v1.GetEdgeResponse.overdue:type_name -> headroom.v1.Overdue
-	28, // 42: headroom.v1.GetEdgeResponse.spends_until:type_name -> google.protobuf.Timestamp
-	28, // 43: headroom.v1.Overdue.until:type_name -> google.protobuf.Timestamp
-	28, // 44: headroom.v1.Fence.last_heard:type_name -> google.protobuf.Timestamp
-	28, // 45: headroom.v1.Fence.until:type_name -> google.protobuf.Timestamp
-	28, // 46: headroom.v1.Fence.restored_to:type_name -> google.protobuf.Timestamp
-	28, // 47: headroom.v1.Fence.leased_until:type_name -> google.protobuf.Timestamp
-	28, // 48: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
-	23, // 49: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
-	4,  // 50: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
-	14, // 51: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
-	18, // 52: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
-	2,  // 53: headroom.v1.StatusService.ReportExport:input_type -> headroom.v1.ReportExportRequest
-	5,  // 54: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
-	15, // 55: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
-	19, // 56: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
-	3,  // 57: headroom.v1.StatusService.ReportExport:output_type -> headroom.v1.ReportExportResponse
-	54, // [54:58] is the sub-list for method output_type
-	50, // [50:54] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	28, // 22: headroom.v1.EdgeSummary.short_horizon:type_name -> google.protobuf.Timestamp
+	26, // 23: headroom.v1.Link.labels:type_name -> headroom.v1.Link.LabelsEntry
+	13, // 24: headroom.v1.GetLinkResponse.link:type_name -> headroom.v1.Link
+	17, // 25: headroom.v1.GetLinkResponse.holders:type_name -> headroom.v1.Holder
+	16, // 26: headroom.v1.GetLinkResponse.limits:type_name -> headroom.v1.ClassLimit
+	0,  // 27: headroom.v1.Holder.health:type_name -> headroom.v1.Health
+	28, // 28: headroom.v1.Holder.returns_at:type_name -> google.protobuf.Timestamp
+	28, // 29: headroom.v1.Holder.brief_returns_at:type_name -> google.protobuf.Timestamp
+	29, // 30: headroom.v1.GetEdgeResponse.clock_offset:type_name -> google.protobuf.Duration
+	28, // 31: headroom.v1.GetEdgeResponse.doubt_until:type_name -> google.protobuf.Timestamp
+	12, // 32: headroom.v1.GetEdgeResponse.rejects:type_name -> headroom.v1.Rejects
+	22, // 33: headroom.v1.GetEdgeResponse.shares:type_name -> headroom.v1.Share
+	24, // 34: headroom.v1.GetEdgeResponse.backups:type_name -> headroom.v1.Backup
+	27, // 35: headroom.v1.GetEdgeResponse.labels:type_name -> headroom.v1.GetEdgeResponse.LabelsEntry
+	1,  // 36: headroom.v1.GetEdgeResponse.power_loss:type_name -> headroom.v1.PowerLoss
+	28, // 37: headroom.v1.GetEdgeResponse.restored_to:type_name -> google.protobuf.Timestamp
+	28, // 38: headroom.v1.GetEdgeResponse.last_heard:type_name -> google.protobuf.Timestamp
+	28, // 39: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
+	21, // 40: headroom.v1.GetEdgeResponse.fences:type_name -> headroom.v1.Fence
+	28, // 41: headroom.v1.GetEdgeResponse.no_new_ids_until:type_name -> google.protobuf.Timestamp
+	28, // 42: headroom.v1.GetEdgeResponse.dates_wanted_until:type_name -> google.protobuf.Timestamp
+	20, // 43: headroom.v1.GetEdgeResponse.overdue:type_name -> headroom.v1.Overdue
+	28, // 44: headroom.v1.GetEdgeResponse.spends_until:type_name -> google.protobuf.Timestamp
+	28, // 45: headroom.v1.Overdue.until:type_name -> google.protobuf.Timestamp
+	28, // 46: headroom.v1.Fence.last_heard:type_name -> google.protobuf.Timestamp
+	28, // 47: headroom.v1.Fence.until:type_name -> google.protobuf.Timestamp
+	28, // 48: headroom.v1.Fence.restored_to:type_name -> google.protobuf.Timestamp
+	28, // 49: headroom.v1.Fence.leased_until:type_name -> google.protobuf.Timestamp
+	28, // 50: headroom.v1.Fence.shrinks_at:type_name -> google.protobuf.Timestamp
+	28, // 51: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
+	23, // 52: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
+	4,  // 53: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
+	14, // 54: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
+	18, // 55: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
+	2,  // 56: headroom.v1.StatusService.ReportExport:input_type -> headroom.v1.ReportExportRequest
+	5,  // 57: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
+	15, // 58: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
+	19, // 59: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
+	3,  // 60: headroom.v1.StatusService.ReportExport:output_type -> headroom.v1.ReportExportResponse
+	57, // [57:61] is the sub-list for method output_type
+	53, // [53:57] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_status_proto_init() }

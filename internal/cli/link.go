@@ -117,7 +117,11 @@ func printLink(w io.Writer, l *v1.GetLinkResponse, all bool) error {
 		if h.Unknown {
 			quota = "unknown"
 		}
-		t.row(h.Edge, quota, reserved, healthInWords[h.Health], moment(h.ReturnsAt))
+		returns := moment(h.ReturnsAt)
+		if h.BriefReturnsAt != nil {
+			returns = roundedRate(h.BriefKbps) + " " + moment(h.BriefReturnsAt) + ", the rest " + returns
+		}
+		t.row(h.Edge, quota, reserved, healthInWords[h.Health], returns)
 	}
 	err := t.end()
 	if len(holders) < len(l.Holders) {

@@ -329,7 +329,7 @@ func printEdges(w io.Writer, edges []*v1.EdgeSummary, releases bool) error {
 	for _, e := range edges {
 		health := healthOf(e)
 		if e.Health == v1.Health_HEALTH_SILENT && e.QuotaKbps > 0 {
-			health += "; quota returns " + moment(e.Horizon)
+			health += "; " + quotaReturns(e)
 		}
 		if e.Stranded > 0 {
 			health += fmt.Sprintf("; %d stranded", e.Stranded)
@@ -378,4 +378,11 @@ func rejectsInWords(r *v1.Rejects) string {
 		}
 	}
 	return cmp.Or(strings.Join(parts, ", "), "none")
+}
+
+func quotaReturns(e *v1.EdgeSummary) string {
+	if e.ShortHorizon == nil {
+		return "quota returns " + moment(e.Horizon)
+	}
+	return "slack and short sessions return " + moment(e.ShortHorizon) + ", the rest " + moment(e.Horizon)
 }

@@ -188,5 +188,8 @@ func describeHolder(p *plan.Plan, h view.Holder) *v1.Holder {
 	case h.Silent:
 		out.Health, out.ReturnsAt = v1.Health_HEALTH_SILENT, timestamp(h.Horizon)
 	}
+	if out.ReturnsAt != nil {
+		out.BriefKbps, out.BriefReturnsAt = float64(h.Brief), timestamp(h.Soon)
+	}
 	return out
 }

@@ -69,7 +69,8 @@ function linkRow(link) {
 
 function holderRow(holder) {
   const frozen = health(holder) !== "ok";
-  const state = frozen ? ` (${health(holder)}${holder.returnsAt ? `, returns ${dayAndTime(holder.returnsAt)}` : ""})` : "";
+  const first = holder.briefReturnsAt ? `${rate(holder.briefKbps)} ${dayAndTime(holder.briefReturnsAt)} and the rest ` : "";
+  const state = frozen ? ` (${health(holder)}${holder.returnsAt ? `, returns ${first}${dayAndTime(holder.returnsAt)}` : ""})` : "";
   return row(cell((holder.edge || "edges not yet heard") + state), figure(rate(holder.quotaKbps)), figure(frozen ? "unknown" : rate(holder.reservedKbps)));
 }
 
