@@ -11,11 +11,15 @@ import (
 func (s story) confirmed(f history.Fault) time.Duration {
 	first := history.Never
 	for _, op := range s {
-		if fences(f) && op.Outcome == history.Live && !op.Got.Unconfirmed && !op.Original && op.Sent > f.Began {
+		if fences(f) && vouchesAfter(op, f.Began) {
 			first = min(first, op.Done)
 		}
 	}
 	return first
+}
+
+func vouchesAfter(op *history.Op, lost time.Duration) bool {
+	return op.Outcome == history.Live && !op.Got.Unconfirmed && !op.Original && op.Sent > lost
 }
 
 // surelyInDoubt reports whether a call came after a break, and before its fence can have ended.
@@ -123,8 +127,9 @@ func (j *judge) checkUnconfirmed() {
 
 // isUnasked reports whether a read shows what a break has restored, and no answer has vouched for since.
 func (j *judge) isUnasked(w withheld) bool {
-	return reads(w.op) && slices.ContainsFunc(j.losses, func(l *loss) bool {
-		return l.edge == w.op.Edge && fences(l.Fault) && l.Start < w.op.Done && w.story.confirmed(l.Fault) > w.op.Sent
+	lost := j.lastLoss(w.op.Edge, w.op.Done)
+	return reads(w.op) && lost != 0 && !slices.ContainsFunc(w.story, func(earlier *history.Op) bool {
+		return vouchesAfter(earlier, lost) && earlier.Done <= w.op.Sent
 	})
 }
 

@@ -141,6 +141,7 @@ var tailCases = []example{
 	{"put off for want of room beside its fence", right, func(s *script) { s.wiped(); s.putOffLater(35) }},
 	{"put off with room beside it", Unconfirmed, func(s *script) { s.wiped(); s.putOffLater(34) }},
 	{"unconfirmed while nobody asks", right, func(s *script) { s.wiped(); s.unconfirmedLater(34) }},
+	{"the same after damage that may be a break", right, func(s *script) { s.fault(history.DiskLoss, history.Corrupt, 2, 3); s.unconfirmedLater(34) }},
 	{"unconfirmed again with room", Unconfirmed, func(s *script) {
 		s.wiped()
 		s.admit(1.2, "a2", 1, 7)
