@@ -220,10 +220,13 @@ func (l *Listener) move(c *Conn, to *Party) {
 	}
 }
 
+// sparePlaces are enough for those who connect within a second. Each connection that is closed to keep them costs a handshake later.
+const sparePlaces = 256
+
 func (l *Listener) crowded() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return len(l.open) > l.limit*7/8 && !l.strangers.hasRivals() // Among tenants, somebody always makes way.
+	return len(l.open) > l.limit-min(l.limit/8, sparePlaces) && !l.strangers.hasRivals() // Among tenants, somebody always makes way.
 }
 
 var start = time.Now()
