@@ -26,6 +26,10 @@ const busyGarbage = 16 << 20
 // milliseconds, so it waits for twice as much garbage as it must scan, up to this: see journal/slices.md.
 const scanGarbage = 40 << 20
 
+// Thousands of connections make a collection take over 100 ms, most of it for their goroutines, and late in it Go hears nobody
+// for 10 ms at a time. So it waits for this many times the bytes of stack that it must scan: see journal/crowds-at-the-door.md.
+const garbagePerStack = 6
+
 // paceCollector lets about a second's garbage gather between collections. Go ties that amount to the live
 // heap, which suits an edge at neither end. A small one would collect many times a second when busy, each time
 // delaying the requests on its one core. A large one would double a table that costs next to nothing to scan.
@@ -34,7 +38,7 @@ func paceCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	metrics.Read(samples)
 	var scanned atomic.Uint64
 	watchScans(ctx, &scanned)
@@ -49,7 +53,7 @@ func paceCollector(ctx context.Context) {
 		metrics.Read(samples)
 		made = samples[0].Value.Uint64() - allocated
 		// A single burst, such as a new leader's handshakes, must not raise the allowance.
-		if next := gcPercent(samples[1].Value.Uint64(), scanned.Load(), min(made, madeBefore)); next != percent {
+		if next := gcPercent(samples[1].Value.Uint64(), scanned.Load(), samples[2].Value.Uint64(), min(made, madeBefore)); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
 		}
@@ -69,11 +73,11 @@ func watchScans(ctx context.Context, scanned *atomic.Uint64) {
 	}, ctx)
 }
 
-// gcPercent takes the live heap, the part of it that holds pointers, and the bytes that are allocated in each period.
-func gcPercent(live, scanned, made uint64) int {
+// gcPercent takes the live heap, the part of it that holds pointers, the stacks in use, and the bytes that are allocated in each period.
+func gcPercent(live, scanned, stacks, made uint64) int {
 	const leastLive = 4 << 20 // The runtime scales its smallest heap, of this size, by the percentage too.
 	if made > busyGarbage {
 		made = max(made, 2*live)
 	}
-	return int(100 * max(leastGarbage, min(made, mostGarbage), min(2*scanned, scanGarbage), live/8) / max(live, leastLive))
+	return int(100 * max(leastGarbage, min(max(made, garbagePerStack*stacks), mostGarbage), min(2*scanned, scanGarbage), live/8) / max(live, leastLive))
 }
