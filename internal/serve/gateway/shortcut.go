@@ -3,8 +3,10 @@ package gateway
 import (
 	"context"
 	"net/http"
+	"strings"
 	"time"
 
+	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/rpc"
@@ -90,8 +92,25 @@ func (s *shortcut) Answer(response uplink.Response, err error) {
 		s.call.Respond(func(w http.ResponseWriter) { writeError(w, r, err) })
 		return
 	}
-	s.call.Respond(func(w http.ResponseWriter) { s.relay(w, response) })
+	s.respond(response)
 	s.g.counts.answered.Observe(time.Since(s.began).Seconds())
+}
+
+var edgeField = strings.ToLower(api.EdgeHeader)
+
+// respond is relay from HTTP/2 to HTTP/2, which needs no map of headers.
+func (s *shortcut) respond(response uplink.Response) {
+	head := make([]string, 0, 2*(len(response.Head)+1))
+	for _, f := range response.Head {
+		if !strings.EqualFold(f.Name, edgeField) { // Only the gateway says who has answered.
+			head = append(head, f.Name, f.Value)
+		}
+	}
+	var trailers []string
+	for _, f := range response.Trailers {
+		trailers = append(trailers, f.Name, f.Value)
+	}
+	s.call.RespondWith(append(head, edgeField, s.node.ID), response.Body, trailers)
 }
 
 // restoreHeaders gives a request whose shortcut has declined the headers that the server did not keep.

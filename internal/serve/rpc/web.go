@@ -85,7 +85,12 @@ func (c *Call) Respond(write func(http.ResponseWriter)) {
 
 // RespondOK is Respond for a success, in the request's content type and with no other header. It keeps no reference to the body.
 func (c *Call) RespondOK(body []byte) {
-	w := responseWriter{status: http.StatusOK, head: []string{":status", "200", "content-type", c.plain.contentType}}
+	c.RespondWith([]string{":status", "200", "content-type", c.plain.contentType}, body, nil)
+}
+
+// RespondWith is Respond for headers and trailers that are fit for HTTP/2 as they are, as names and values in turn. It keeps those, but not the body.
+func (c *Call) RespondWith(head []string, body []byte, trailers []string) {
+	w := responseWriter{status: http.StatusOK, head: head, trailers: trailers}
 	_, _ = w.Write(body) // It is only gathered.
 	c.respond(&w)
 }
@@ -122,10 +127,11 @@ type responseWriter struct {
 	header   http.Header
 	bodiless bool
 
-	status int
-	head   []string      // These are the headers as they stood at WriteHeader, until they are sent.
-	data   *bytes.Buffer // Nil when empty.
-	err    error
+	status   int
+	head     []string      // These are the headers as they stood at WriteHeader, until they are sent.
+	trailers []string      // These come before any that are in header.
+	data     *bytes.Buffer // Nil when empty.
+	err      error
 }
 
 func (w *responseWriter) Header() http.Header { return w.header }
@@ -184,7 +190,7 @@ func (w *responseWriter) handOver(c *Call, last bool) {
 		return
 	}
 	if last {
-		c.trailers = w.appendFields(nil, true)
+		c.trailers = w.appendFields(w.trailers, true)
 	}
 	if last && w.data == nil && c.trailers == nil { // A gRPC client heeds a status among the headers only if those end the response.
 		c.trailers, w.head = w.head, nil
