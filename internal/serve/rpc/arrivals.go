@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"slices"
 	"time"
 )
 
@@ -41,7 +42,7 @@ func (a *arrivals) read(bytes int) {
 	a.lastRead = a.spans[0].at
 	for len(a.spans) > 0 && a.spans[0].bytes <= bytes {
 		bytes -= a.spans[0].bytes
-		a.spans = a.spans[1:]
+		a.spans = slices.Delete(a.spans, 0, 1)
 	}
 	if bytes > 0 {
 		a.spans[0].bytes -= bytes

@@ -13,6 +13,7 @@ import (
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/rpc"
 )
@@ -93,6 +94,8 @@ type pipeline struct {
 	done    func(*batch)  // This is answered, bound once.
 	work    chan struct{} // It tells the sender that there may be something to send, or an end.
 	room    chan struct{} // It tells the reader that the window may have room.
+
+	allowedBy *plan.Plan // Only the reader uses it, and stops at a refusal.
 
 	mu      sync.Mutex
 	ordered []*batch // These have no tag, and are unanswered or behind one that is.
@@ -192,7 +195,7 @@ func (p *pipeline) submit(messages []*v1.BatchRequest, total int64) error {
 	}
 	defer func() { p.load.Add(-room) }() // The batches take theirs out of it.
 	intake.FromContext(ctx).AwaitStint()
-	if err := p.service.guard.recheck(ctx, v1.AdmissionService_BatchStream_FullMethodName, p.stream.Authorization()); err != nil {
+	if err := p.checkToken(); err != nil {
 		return err
 	}
 	g := p.service.newBatchGroup(ctx)
@@ -215,6 +218,17 @@ func (p *pipeline) submit(messages []*v1.BatchRequest, total int64) error {
 		room -= b.place.held
 	}
 	return nil
+}
+
+// checkToken looks again only under a new plan, since nothing else takes a right away.
+func (p *pipeline) checkToken() (err error) {
+	ctx := p.stream.Context()
+	intake.FromContext(ctx).Join(callerOf(ctx).party.Party) // A proxy's connection may have shown another token since.
+	if current := p.service.backend.Plan(); current != p.allowedBy {
+		p.allowedBy = current
+		err = p.service.guard.recheck(ctx, v1.AdmissionService_BatchStream_FullMethodName, p.stream.Authorization())
+	}
+	return err
 }
 
 func (p *pipeline) enterWindow(b *batch) {
@@ -252,7 +266,11 @@ func (p *pipeline) answered(b *batch) {
 	}
 	for len(p.ordered) > 0 && p.ordered[0].place.answered {
 		p.ready = append(p.ready, p.ordered[0])
-		p.ordered[0], p.ordered = nil, p.ordered[1:]
+		if p.ordered[0] = nil; len(p.ordered) == 1 {
+			p.ordered = p.ordered[:0]
+		} else {
+			p.ordered = p.ordered[1:]
+		}
 	}
 	if len(p.ready) > 0 {
 		signal(p.work)
@@ -262,10 +280,12 @@ func (p *pipeline) answered(b *batch) {
 // write sends responses until reading has ended and all are sent. It returns why the stream ends.
 func (p *pipeline) write() error {
 	defer context.AfterFunc(p.service.stopping, func() { p.end(errStopping) })()
+	ctx := p.stream.Context()
+	defer context.AfterFunc(ctx, func() { signal(p.work) })()
 	var sending []*batch
 	for {
-		if err := wait(p.stream.Context(), p.work); err != nil {
-			return err
+		if <-p.work; ctx.Err() != nil {
+			return cutShort(ctx)
 		}
 		p.mu.Lock()
 		sending, p.ready = p.ready, sending[:0]
