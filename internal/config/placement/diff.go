@@ -161,7 +161,7 @@ func (d *Diff) node(old, next *plan.Plan, was, is plan.Node) {
 	case was.Name == "":
 		d.add(Add, kind, is.Name, "in region "+is.Region)
 		was.Region, was.PeerAddr, was.APIAddr = is.Region, is.PeerAddr, is.APIAddr
-		was.TrustDisk, was.TrustRTC, was.Steward, was.Labels = is.TrustDisk, is.TrustRTC, is.Steward, is.Labels
+		was.TrustDisk, was.TrustRTC, was.TrustSync, was.Steward, was.Labels = is.TrustDisk, is.TrustRTC, is.TrustSync, is.Steward, is.Labels
 	case was.State == is.State:
 	case is.State == plan.Active:
 		d.add(Add, kind, is.Name, "stops draining")
@@ -223,7 +223,8 @@ func prefixesOnlyIn(these, others plan.Prefixes) (texts []string) {
 
 func (d *Diff) trust(was, is plan.Node) {
 	d.altered(is.Kind(), is.Name, "trust_disk", topology.FormatTrust(was.TrustDisk), topology.FormatTrust(is.TrustDisk))
-	d.altered(is.Kind(), is.Name, "trust_rtc", topology.FormatTrust(batteryTrust(was)), topology.FormatTrust(batteryTrust(is)))
+	d.altered(is.Kind(), is.Name, "trust_rtc", topology.FormatTrust(stated(was.TrustRTC)), topology.FormatTrust(stated(is.TrustRTC)))
+	d.altered(is.Kind(), is.Name, "trust_sync", topology.FormatTrust(stated(was.TrustSync)), topology.FormatTrust(stated(is.TrustSync)))
 }
 
 // at returns the zero value for what the older plan does not have yet.

@@ -96,6 +96,9 @@ func (d *draft) followNodes(t *topology.Topology, linkIDs []unit.LinkID) error {
 		if n.TrustRTC = cmp.Or(e.TrustRTC, t.TrustRTC) == plan.TrustAlways; n.TrustRTC && !d.next.Allows(plan.GrowthFeatures) {
 			return d.next.Require(plan.GrowthFeatures, "trust_rtc")
 		}
+		if n.TrustSync = cmp.Or(e.TrustSync, t.TrustSync) == plan.TrustAlways; n.TrustSync && !d.next.Allows(plan.GrowthFeatures) {
+			return d.next.Require(plan.GrowthFeatures, "trust_sync")
+		}
 		for _, p := range e.Paths {
 			n.Paths = append(n.Paths, plan.Path{Name: p.Name, Links: renumber(p.Links, linkIDs), Protect: renumber(p.Protect, linkIDs)})
 		}

@@ -6,13 +6,17 @@ import (
 	"headroom/internal/core/plan"
 )
 
-// limitDrainingTrust trusts a draining node's disk or battery clock only while every other node's is. The file no longer lists it,
+// limitDrainingTrust trusts a draining node's disk, syncs or battery clock only while every other node's is. The file no longer lists it,
 // and so could not withdraw that trust by name.
 func (d *draft) limitDrainingTrust() {
 	nodes := d.next.Nodes
 	untrusted := slices.IndexFunc(nodes, func(n plan.Node) bool { return n.State == plan.Active && n.TrustDisk != plan.TrustAlways })
 	doubted := slices.ContainsFunc(nodes, func(n plan.Node) bool { return n.State == plan.Active && !n.TrustRTC })
+	syncsTwice := slices.ContainsFunc(nodes, func(n plan.Node) bool { return n.State == plan.Active && !n.TrustSync })
 	for id := range nodes {
+		if syncsTwice && nodes[id].State == plan.Draining {
+			nodes[id].TrustSync = false
+		}
 		if doubted && nodes[id].State == plan.Draining {
 			nodes[id].TrustRTC = false
 		}

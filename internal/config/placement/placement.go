@@ -199,7 +199,7 @@ func Topology(p *plan.Plan) *topology.Topology {
 		n := p.Nodes[id]
 		e := topology.Edge{
 			ID: n.Name, Region: n.Region, Peer: n.PeerAddr, API: n.APIAddr,
-			TrustDisk: n.TrustDisk, TrustRTC: batteryTrust(n), Steward: n.Steward, Labels: n.Labels, Subscribers: n.Subscribers,
+			TrustDisk: n.TrustDisk, TrustRTC: stated(n.TrustRTC), TrustSync: stated(n.TrustSync), Steward: n.Steward, Labels: n.Labels, Subscribers: n.Subscribers,
 		}
 		for _, path := range n.Paths {
 			e.Paths = append(e.Paths, topology.Path{Name: path.Name, Links: renumber(path.Links, indexes), Protect: renumber(path.Protect, indexes)})
@@ -212,6 +212,7 @@ func Topology(p *plan.Plan) *topology.Topology {
 	}
 	t.TrustDisk = takeShared(t, func(e *topology.Edge) *plan.Trust { return &e.TrustDisk })
 	t.TrustRTC = takeShared(t, func(e *topology.Edge) *plan.Trust { return &e.TrustRTC })
+	t.TrustSync = takeShared(t, func(e *topology.Edge) *plan.Trust { return &e.TrustSync })
 	return t
 }
 
@@ -227,9 +228,9 @@ func takeShared(t *topology.Topology, of func(*topology.Edge) *plan.Trust) plan.
 	return shared
 }
 
-// batteryTrust is a node's trust_rtc as a file would have it.
-func batteryTrust(n plan.Node) plan.Trust {
-	if n.TrustRTC {
+// stated is a node's trust_rtc or trust_sync as a file would have it.
+func stated(trusted bool) plan.Trust {
+	if trusted {
 		return plan.TrustAlways
 	}
 	return plan.TrustUnset

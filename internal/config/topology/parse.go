@@ -124,8 +124,8 @@ func (p *parser) file(root *node) {
 
 // These optional keys are the same in a topology and in an inventory.
 var (
-	sharedKeys = []string{"lease", "wait", "trust_disk", "trust_rtc", "copy_size", "classes", "stewards", "tenants", "owner_limit"}
-	edgeKeys   = []string{"region", "peer", "api", "trust_disk", "trust_rtc", "steward", "labels", "subscribers"}
+	sharedKeys = []string{"lease", "wait", "trust_disk", "trust_rtc", "trust_sync", "copy_size", "classes", "stewards", "tenants", "owner_limit"}
+	edgeKeys   = []string{"region", "peer", "api", "trust_disk", "trust_rtc", "trust_sync", "steward", "labels", "subscribers"}
 	linkKeys   = []string{"was", "up_to", "labels"}
 )
 
@@ -133,6 +133,7 @@ func (p *parser) settings(f map[string]*node) {
 	p.out.MaxTTL = p.duration(f["max_ttl"], "max_ttl")
 	p.out.Lease = cmp.Or(p.duration(f["lease"], "lease"), DefaultLease)
 	p.out.TrustDisk, p.out.TrustRTC = p.trust(f["trust_disk"], "trust_disk"), p.trust(f["trust_rtc"], "trust_rtc")
+	p.out.TrustSync = p.trust(f["trust_sync"], "trust_sync")
 	p.out.Wait = p.wait(f["wait"])
 	if text, given := p.text(f["copy_size"], "copy_size"); given {
 		var err error
@@ -217,7 +218,7 @@ func (p *parser) link(f map[string]*node, kind string) {
 }
 
 func (p *parser) stewardMachine(n *node) {
-	f := p.fields(n, "a steward machine", []string{"id"}, "region", "peer", "api", "trust_disk", "trust_rtc", "labels")
+	f := p.fields(n, "a steward machine", []string{"id"}, "region", "peer", "api", "trust_disk", "trust_rtc", "trust_sync", "labels")
 	p.out.Stewards = append(p.out.Stewards, p.node(n, "steward machine", f))
 }
 
@@ -247,6 +248,7 @@ func (p *parser) node(n *node, kind string, f map[string]*node) Edge {
 
 		TrustDisk: p.trust(f["trust_disk"], "trust_disk"),
 		TrustRTC:  p.trust(f["trust_rtc"], "trust_rtc"),
+		TrustSync: p.trust(f["trust_sync"], "trust_sync"),
 		Labels:    p.labels(f["labels"]),
 	}
 }

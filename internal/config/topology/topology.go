@@ -50,7 +50,8 @@ type Topology struct {
 	Lease     time.Duration
 	ShortTTL  time.Duration // It is zero if the file gives none.
 	TrustDisk plan.Trust    // It applies to the edges that have no setting of their own.
-	TrustRTC  plan.Trust    // So does this.
+	TrustRTC  plan.Trust    // So does this,
+	TrustSync plan.Trust    // and this.
 	Classes   []plan.Class  // The most important comes first.
 	Links     []Link
 	Edges     []Edge
@@ -95,6 +96,7 @@ type Edge struct {
 
 	TrustDisk plan.Trust
 	TrustRTC  plan.Trust
+	TrustSync plan.Trust
 	Steward   plan.Preference
 	Labels    []plan.Label // Sorted by key.
 

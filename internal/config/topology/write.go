@@ -146,6 +146,7 @@ func (t *Topology) settingsNode() *yaml.Node {
 	}
 	setTrust(root, "trust_disk", t.TrustDisk)
 	setTrust(root, "trust_rtc", t.TrustRTC)
+	setTrust(root, "trust_sync", t.TrustSync)
 	if t.CopySize > 0 {
 		setText(root, "copy_size", FormatSize(t.CopySize))
 	}
@@ -180,6 +181,7 @@ func entryOf(e Edge) *yaml.Node {
 	setText(edge, "api", e.API)
 	setTrust(edge, "trust_disk", e.TrustDisk)
 	setTrust(edge, "trust_rtc", e.TrustRTC)
+	setTrust(edge, "trust_sync", e.TrustSync)
 	setText(edge, "steward", FormatPreference(e.Steward))
 	setUnlessEmpty(edge, "labels", labelsNode(e.Labels))
 	setUnlessEmpty(edge, "subscribers", textsNode(FormatPrefixes(e.Subscribers)))
@@ -244,7 +246,7 @@ func labelsNode(labels []plan.Label) *yaml.Node {
 	return mapping
 }
 
-// FormatTrust writes a setting of trust_disk or trust_rtc as a file has it. It is empty if the key is not set.
+// FormatTrust writes a setting of trust_disk, trust_rtc or trust_sync as a file has it. It is empty if the key is not set.
 func FormatTrust(t plan.Trust) string {
 	return map[plan.Trust]string{plan.TrustAlways: "true", plan.TrustNever: "false"}[t]
 }

@@ -134,7 +134,15 @@ type Node struct {
 
 	// TrustRTC is an operator's word that the battery clock runs through a loss of power, and that nothing sets it.
 	TrustRTC bool `pb:"70" since:"8" json:",omitempty"`
+
+	// TrustSync is an operator's word that a trusted disk never drops a sync, so that an answer waits for one and not for two. That
+	// takes about a third off the wait. It is off by default, since one dropped sync and a loss of power can then overbook a link.
+	// Turn it on for disks with power-loss protection. See journal/one-journal.md.
+	TrustSync bool `pb:"65" since:"8" json:",omitempty"`
 }
+
+// SyncsOnce reports whether trust_sync is in force. It is a word about a trusted disk, and says nothing of any other.
+func (n *Node) SyncsOnce() bool { return n.TrustSync && n.TrustDisk == TrustAlways }
 
 // Kind is what messages call the node.
 func (n *Node) Kind() string {

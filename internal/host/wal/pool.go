@@ -121,13 +121,16 @@ func (p *pool) give(segments []*segment) {
 // trim takes back the segments that a compaction has freed. A copy that was emptied is not going to need as many again.
 func (p *pool) trim(segments []*segment, emptied bool) {
 	p.mu.Lock()
+	same := len(segments) == 0 && p.peak == p.used && p.salvaged == nil // So it is for a log whose every frame replaces the last.
 	p.salvaged = nil
 	if p.peak = p.used; emptied && p.isCopy {
 		p.peak -= sizeOf(segments)
 	}
 	p.mu.Unlock()
-	p.give(segments)
-	p.wake.raise()
+	if !same {
+		p.give(segments)
+		p.wake.raise()
+	}
 }
 
 // err says why the last try to make or delete a segment failed.

@@ -20,9 +20,7 @@ type Layout struct {
 	// know no journal, so it is for a node that cannot go back to one.
 	Journal bool
 
-	// TrustsSync leaves out the journal's second sync, which is there for a drive that drops the first. That takes about a third off
-	// the wait for an answer. It is off because few drives are known never to do so. Turn it on for one with power-loss
-	// protection. See journal/one-journal.md.
+	// TrustsSync leaves out the journal's second sync, which is there for a drive that drops the first. See plan.Node.TrustSync.
 	TrustsSync bool
 }
 
