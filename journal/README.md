@@ -37,7 +37,8 @@ An entry that is **superseded** describes a design that is gone. One that is **p
 
 - [Models for deciding alone](models-for-deciding-alone.md): **not built yet**
 - [When is a node's data safe elsewhere?](safe-elsewhere.md)
-- [Two syncs again](two-syncs-again.md)
+- [One journal for each node](one-journal.md)
+- [Two syncs again](two-syncs-again.md): **partly superseded** by [One journal for each node](one-journal.md)
 - [Dated Reserves](dated-reserves.md)
 - [Continue or break](continue-or-break.md)
 - [Renewing in part after a break](renewing-in-part.md): **partly superseded** by [Who gets the room after a break](room-after-a-break.md)
