@@ -45,6 +45,9 @@ type tagging struct {
 	tagger proof.Tagger
 	stage  keyStage
 	from   unit.Mark // The restatement ended here.
+
+	last      stretch
+	lastProof wire.PartProof
 }
 
 type keyStage uint8
@@ -148,16 +151,30 @@ func (s *Shipper) tag(parts []wire.Part, first int) {
 		after = s.tail[first-1].End
 	}
 	for i := range parts {
-		p := &parts[i]
-		p.Proof.Logged = tagFrame(&t.tagger, t.secret, after, p.End, p.Frame)
+		parts[i].Proof = t.prove(after, &parts[i])
+		after = parts[i].End
+	}
+}
+
+// stretch is all that a part's proof depends on, since a log has only one set of frames between two marks.
+type stretch struct {
+	secret     proof.Secret
+	after, end unit.Mark
+	unsynced   bool
+}
+
+// prove returns the proof of a part that follows a mark. The next backup nearly always gets the same part.
+func (t *tagging) prove(after unit.Mark, p *wire.Part) wire.PartProof {
+	if s := (stretch{t.secret, after, p.End, p.Unsynced}); s != t.last {
+		t.last, t.lastProof = s, wire.PartProof{Logged: tagFrame(&t.tagger, t.secret, after, p.End, p.Frame)}
 		if !p.Unsynced {
-			p.Proof.Synced = tagMark(&t.tagger, t.secret, p.End)
+			t.lastProof.Synced = tagMark(&t.tagger, t.secret, p.End)
 		}
 		if p.Frame.Base {
-			p.Proof.After = after
+			t.lastProof.After = after
 		}
-		after = p.End
 	}
+	return t.lastProof
 }
 
 // audit checks a copy's frames as they come.

@@ -69,7 +69,7 @@ func (s *slot) saved(frames int) (seal unit.RunNumber) {
 	for _, f := range s.unsaved[:frames] {
 		s.synced, seal, s.unsavedBytes = f.extent, f.seal, s.unsavedBytes-f.size
 	}
-	s.unsaved = s.unsaved[frames:]
+	s.unsaved = slices.Delete(s.unsaved, 0, frames)
 	return seal
 }
 
@@ -89,8 +89,16 @@ func StoredTypes() []any { return []any{new(header), new(List)} }
 
 func (h header) extent() extent { return extent{h.End, h.Whole, h.Ahead, h.Heard} }
 
-func (h header) wrap(data []byte) []byte {
-	return slices.Concat(protowire.AppendBytes(nil, codec.Marshal(&h)), data)
+// wrapper puts headers before frames, with one allocation for each.
+type wrapper struct {
+	header  header
+	encoded []byte
+}
+
+func (w *wrapper) wrap(h header, data []byte) []byte {
+	w.header = h
+	w.encoded = codec.Append(w.encoded[:0], &w.header)
+	return append(protowire.AppendBytes(make([]byte, 0, protowire.SizeBytes(len(w.encoded))+len(data)), w.encoded), data...)
 }
 
 func unwrap(stored []byte) (h header, data []byte, err error) {
@@ -111,7 +119,7 @@ func lastHeader(c disk.Contents) (h header, err error) {
 
 // Stored returns one of an edge's frames as a backup stores it, given where it ends and whether the copy is whole up to there.
 func Stored(end unit.Mark, whole bool, f disk.Frame) disk.Frame {
-	f.Data = header{End: end, Whole: whole, Seal: end.Number}.wrap(f.Data)
+	f.Data = new(wrapper).wrap(header{End: end, Whole: whole, Seal: end.Number}, f.Data)
 	return f
 }
 
