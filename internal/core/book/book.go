@@ -188,15 +188,32 @@ func (b *Book) locate(k Key) (probe, ref) {
 }
 
 // Find looks a key up. The entry is zero unless the state is Live.
-func (b *Book) Find(k Key) (Entry, State) {
+func (b *Book) Find(k Key) (e Entry, state State) {
+	state = b.Read(k, &e)
+	return e, state
+}
+
+// Read is Find into an entry that is zero. That saves copies of it.
+func (b *Book) Read(k Key, to *Entry) State {
 	switch _, r := b.locate(k); {
 	case r == nowhere:
-		return Entry{}, Unknown
+		return Unknown
 	case r.dead():
-		return Entry{}, Dead
+		return Dead
 	default:
-		return b.entry(b.slots.At(r.number())), Live
+		b.read(b.slots.At(r.number()), to)
+		return Live
 	}
+}
+
+// IsAnothers reports whether k is live, and is not a tenant's id.
+func (b *Book) IsAnothers(k Key, t unit.Tenant, id string) bool {
+	_, r := b.locate(k)
+	if r == nowhere || r.dead() {
+		return false
+	}
+	s := b.slots.At(r.number())
+	return !IsNamed(b.textOf(s), &Entry{GroupLen: s.groupLen, OwnerLen: s.ownerLen, TenantLen: b.tenantLen(s)}, t, id)
 }
 
 // Text returns the text of a live entry, which is valid until the book next changes.

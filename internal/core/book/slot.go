@@ -67,17 +67,25 @@ func (b *Book) extra(s *slot, which shape) []byte {
 	return b.texts.get(s.text, from+wordBytes)[from:]
 }
 
+func (b *Book) tenantLen(s *slot) uint8 {
+	if s.shape&hasTenant == 0 {
+		return 0
+	}
+	return b.texts.tenantLen(s.text)
+}
+
 func (b *Book) entry(s *slot) (e Entry) {
+	b.read(s, &e)
+	return e
+}
+
+func (b *Book) read(s *slot, e *Entry) {
 	e.Rate, e.Route, e.Expires, e.Terms, e.Began, e.Revision = unit.Kbps(s.rate), s.route, s.expires, s.terms, s.began, call.FirstRevision(s.began)
 	e.GroupLen, e.OwnerLen, e.Stranded, e.Hold = s.groupLen, s.ownerLen, s.shape&isStranded != 0, b.holds.of(s.key)
-	if s.shape&hasTenant != 0 {
-		e.TenantLen = b.texts.tenantLen(s.text)
-	}
-	if s.shape&extras != 0 {
+	if e.TenantLen = b.tenantLen(s); s.shape&extras != 0 {
 		e.Rate, e.Revision = readExtra(b, s, hasRate, e.Rate), readExtra(b, s, hasRevision, e.Revision)
 		e.Asked, e.Sequence = readExtra(b, s, hasAsked, e.Asked), readExtra(b, s, hasSequence, e.Sequence)
 	}
-	return e
 }
 
 // set fills a slot that has the entry's shape, and a cell for that.

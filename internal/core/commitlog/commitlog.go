@@ -140,20 +140,21 @@ func (l *Log) Watch(now unit.Mono) unit.Mono {
 	return f.stallsAt
 }
 
-// AnswerSaved gives an answer once every change so far is synced.
-func (l *Log) AnswerSaved(now unit.Mono, t call.Ticket, a call.Answer) {
+// AnswerSaved gives a copy of an answer once every change so far is synced.
+func (l *Log) AnswerSaved(now unit.Mono, t call.Ticket, a *call.Answer) {
 	switch {
 	case l.saved >= l.needed:
-		l.answer(t, a)
+		l.env.Answer(t, a)
 	case now >= l.StallsAt():
 		l.env.Answer(t, &NotSaving)
 	default:
-		l.waiters = append(l.waiters, waiter{after: l.needed, ticket: t, answer: a})
+		n := len(l.waiters)
+		l.waiters = slices.Grow(l.waiters, 1)[:n+1] // An answer is large, and append would copy it twice.
+		w := &l.waiters[n]
+		w.after, w.ticket = l.needed, t
+		w.answer = *a
 	}
 }
-
-// answer is apart from AnswerSaved so that an answer which waits is not moved to the heap.
-func (l *Log) answer(t call.Ticket, a call.Answer) { l.env.Answer(t, &a) }
 
 // Abandon gives every waiting request the same answer.
 func (l *Log) Abandon(a *call.Answer) {

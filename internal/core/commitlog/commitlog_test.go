@@ -34,13 +34,13 @@ func TestAnAnswerWaitsForEveryRecordAheadOfIt(t *testing.T) {
 			t.Fatalf("%s: answered %v; want %v", when, r.answered, want)
 		}
 	}
-	l.AnswerSaved(0, 1, ok)
+	l.AnswerSaved(0, 1, &ok)
 	expect("with nothing unsaved", 1)
 	l.Append(append(l.Spare(), "first"...))
-	l.AnswerSaved(0, 2, ok)
+	l.AnswerSaved(0, 2, &ok)
 	l.Write(0, false, false)
 	l.Append(append(l.Spare(), "second"...))
-	l.AnswerSaved(0, 3, ok)
+	l.AnswerSaved(0, 3, &ok)
 	expect("before any sync", 1)
 	l.Saved(1)
 	expect("after the first sync", 1, 2)
@@ -61,7 +61,7 @@ func TestAStalledDiskAcknowledgesNothing(t *testing.T) {
 	l.Touch()
 	l.Write(0, false, false)
 	l.Watch(l.Watch(0))
-	if l.AnswerSaved(unit.Mono(StallAfter), 1, ok); r.last != call.Unavailable {
+	if l.AnswerSaved(unit.Mono(StallAfter), 1, &ok); r.last != call.Unavailable {
 		t.Errorf("the outcome is %d", r.last)
 	}
 }

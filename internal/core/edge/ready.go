@@ -73,7 +73,12 @@ func (*Ready) Bind() { invariant.Check(false, "only the node knows when its disk
 func (r *Ready) Send(to unit.NodeID, m wire.Message) { r.messages = append(r.messages, message{to, m}) }
 
 // Answer implements env.Env.
-func (r *Ready) Answer(t call.Ticket, a *call.Answer) { r.answers = append(r.answers, answer{t, *a}) }
+func (r *Ready) Answer(t call.Ticket, a *call.Answer) {
+	n := len(r.answers)
+	r.answers = slices.Grow(r.answers, 1)[:n+1] // An answer is large, and append would copy it twice.
+	r.answers[n].ticket = t
+	r.answers[n].Answer = *a
+}
 
 // Note implements env.Env. Nothing rests on a note, so it leaves at once.
 func (r *Ready) Note(event string, args ...any) { r.notes.Note(event, args...) }
@@ -83,6 +88,9 @@ func (r *Ready) unsaved() int { return r.written - r.saved }
 // Deliver carries out the edge's Ready. It must follow each Flush, and may follow any other call.
 func (r *Runner) Deliver() {
 	ready := r.env
+	if len(ready.marks)+len(ready.frames)+len(ready.messages)+len(ready.answers) == 0 && !ready.read {
+		return
+	}
 	for _, m := range ready.marks {
 		r.trail.Remember(m.key, m.value)
 	}

@@ -49,7 +49,14 @@ func (list shapes) find(tops []level, likely *int) (i int, found bool) {
 	if *likely < len(list) && isAt(*likely) {
 		return *likely, true
 	}
-	for ; i < len(list) && list[i].top.rate <= top.rate; i++ {
+	for end := len(list); i < end; {
+		if middle := (i + end) / 2; list[middle].top.rate < top.rate {
+			i = middle + 1
+		} else {
+			end = middle
+		}
+	}
+	for ; i < len(list) && list[i].top.rate == top.rate; i++ {
 		if isAt(i) {
 			*likely = i
 			return i, true

@@ -109,10 +109,9 @@ func (d *Desk) create(r *call.Request, k book.Key, first book.Entry, state book.
 }
 
 // end is a Release whatever the sequences are.
-func (d *Desk) end(r *call.Request, k book.Key) *call.Answer {
-	entry, state := d.Find(k)
+func (d *Desk) end(r *call.Request, k book.Key, entry *book.Entry, state book.State) *call.Answer {
 	sparesLost := r.Revision != 0 && len(d.Mode().Gaps) > 0 &&
-		(state == book.Unknown || d.DeadByName(k) || state == book.Live && means(r, &entry) && !d.admittedSinceBreak(&entry))
+		(state == book.Unknown || d.DeadByName(k) || state == book.Live && means(r, entry) && !d.admittedSinceBreak(entry))
 	switch {
 	case state != book.Live:
 		if refusal := d.countUnknown(r.Tenant); refusal != nil {
@@ -120,14 +119,14 @@ func (d *Desk) end(r *call.Request, k book.Key) *call.Answer {
 		}
 		d.Bury(k, r.Tenant) // Even an id that is dead already stays so for a minute from this answer.
 		d.ReleaseLost(k, r.Tenant, r.Revision, state)
-	case !means(r, &entry): // The reservation that it names is not live, and another has the id.
+	case !means(r, entry): // The reservation that it names is not live, and another has the id.
 		d.ReleaseLost(k, r.Tenant, r.Revision, state)
-	case d.expired(entry): // Clients have seen it end already, although its bandwidth was not yet freed.
+	case d.expired(*entry): // Clients have seen it end already, although its bandwidth was not yet freed.
 		d.countLapse(k)
-		d.Free(k, entry, d.endOfExpired(&entry), d.DeadUntil())
+		d.Free(k, *entry, d.endOfExpired(entry), d.DeadUntil())
 	default:
 		d.countLapse(k)
-		d.Release(k, entry, r.Note, d.DeadUntil())
+		d.Release(k, *entry, r.Note, d.DeadUntil())
 	}
 	if sparesLost {
 		d.EndByName(k, r.Tenant)

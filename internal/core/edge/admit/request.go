@@ -127,6 +127,9 @@ func (d *Desk) handle(r *call.Request, patient bool) *call.Answer {
 
 // isAnothers reports whether a request's key leads to a reservation that it does not name.
 func (d *Desk) isAnothers(k book.Key, r *call.Request) bool {
+	if !d.Tried(k) {
+		return d.Book.IsAnothers(k, r.Tenant, r.ID)
+	}
 	entry, state := d.Find(k)
 	return state == book.Live && !book.IsNamed(d.Text(k), &entry, r.Tenant, r.ID)
 }
@@ -166,9 +169,11 @@ func (d *Desk) send(t call.Ticket, r *call.Request, a *call.Answer) {
 		a.Outcome == call.Rejected && r.Op == call.Reserve: // These claim nothing about any reservation.
 		d.Env.Answer(t, a)
 	default:
-		saved := *a
-		saved.Plan = d.Router.Plan
-		d.Log.AnswerSaved(d.Clock.Mono(), t, saved)
+		if a != &d.reply {
+			d.reply = *a
+		}
+		d.reply.Plan = d.Router.Plan
+		d.Log.AnswerSaved(d.Clock.Mono(), t, &d.reply)
 	}
 }
 

@@ -80,7 +80,7 @@ func (d *Desk) release(r *call.Request, k book.Key) *call.Answer {
 	entry, state := d.Find(k)
 	known := d.highest(k, &entry)
 	if r.Sequence == 0 && known.Sequence == 0 {
-		return d.end(r, k)
+		return d.end(r, k, &entry, state)
 	}
 	if r.Sequence != 0 {
 		if refusal := d.unsequenced(); refusal != nil {
@@ -89,7 +89,7 @@ func (d *Desk) release(r *call.Request, k book.Key) *call.Answer {
 			return &done
 		}
 	}
-	a := d.end(r, k)
+	a := d.end(r, k, &entry, state)
 	switch {
 	case a.Outcome != call.OK, state == book.Live && !means(r, &entry):
 	case r.Sequence == 0, state == book.Dead && known.Sequence == 0: // What has ended with no sequence is dead to all.

@@ -2,6 +2,8 @@
 package charge
 
 import (
+	"bytes"
+
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/edge/quota"
@@ -93,8 +95,12 @@ func (h *Holding) frees(s *quota.Share) unit.Kbps {
 
 // More is how much the use of one of its shares rises if the holding takes the place of another.
 func (h *Holding) More(s *quota.Share, was *Holding) unit.Kbps {
-	if !h.Group.Exists() && was.Route == nil {
+	switch {
+	case h.Group.Exists():
+	case was.Route == nil:
 		return h.Rate
+	case was.Route == h.Route && !was.Group.Exists():
+		return h.Rate - was.Rate
 	}
 	return max(0, h.Rate-h.Group.charge(s, was)) - was.frees(s)
 }
@@ -150,18 +156,21 @@ func (b *Books) admit(asker, k book.Key, c *Change, was *Holding, old book.Entry
 // Restate puts a choice into the book in place of old, once the shares have been charged for it.
 func (b *Books) Restate(k book.Key, c *Change, was *Holding, old book.Entry, v book.Event) {
 	c.Entry.Rate, c.Entry.Route = c.Rate, b.Routes.File(c.Route).Number
+	renews := c.Entry.Renews(old)
 	if old.Rate == 0 {
 		b.Book.PutBytes(k, c.Text, c.Entry)
 		b.enlist(k, c.Text, &c.Entry)
 	} else {
 		b.forgetLong(k, &old, was.Route)
-		b.enlist(k, c.Text, &c.Entry)
-		b.delist(k, b.Book.Text(k), &old, was)
+		if text := b.Book.Text(k); !renews || b.tracksCover() || !bytes.Equal(text, c.Text) { // No sum depends on an expiry.
+			b.enlist(k, c.Text, &c.Entry)
+			b.delist(k, text, &old, was)
+		}
 		b.Book.PutBytes(k, c.Text, c.Entry)
 	}
 	b.sortLong(k, c)
 	confirms := len(b.State.Breaks.Listed) > 0 && b.Book.SetDoubted(k, false) // A reader may be spared a mere renewal.
-	v.Renewal = c.Entry.Renews(old) && !confirms
+	v.Renewal = renews && !confirms
 	b.RecordEvent(k, v, c.Text, c.Entry, c.Route.Names)
 	if old.Rate != 0 && old.Revised() != c.Entry.Revised() {
 		b.RememberRevision(k, old.Revised())

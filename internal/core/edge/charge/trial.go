@@ -62,7 +62,7 @@ func (b *Books) Tried(k book.Key) (changed bool) {
 }
 
 // Find is the book's, with any trial's changes. An id whose tombstone only records a rejection has not ended.
-func (b *Books) Find(k book.Key) (book.Entry, book.State) {
+func (b *Books) Find(k book.Key) (entry book.Entry, state book.State) {
 	if b.trial != nil {
 		switch s, changed := b.trial.latest[k]; {
 		case s.live():
@@ -71,8 +71,7 @@ func (b *Books) Find(k book.Key) (book.Entry, book.State) {
 			return book.Entry{}, book.Dead
 		}
 	}
-	entry, state := b.Book.Find(k)
-	if state == book.Dead && b.Book.BarOf(k).OnlyRejected() {
+	if state = b.Book.Read(k, &entry); state == book.Dead && b.Book.BarOf(k).OnlyRejected() {
 		state = book.Unknown
 	}
 	return entry, state
