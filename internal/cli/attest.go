@@ -15,8 +15,8 @@ import (
 
 func newAttestCommand() *cobra.Command {
 	var (
-		to          target
-		intact, yes bool
+		to                      target
+		intact, neverAgain, yes bool
 	)
 	cmd := &cobra.Command{
 		Use:   "attest TARGET",
@@ -29,6 +29,7 @@ finishes a planned move in a cluster of one or two, or of most of a steward's me
 
 An edge waits for its backups' copies of its log. You give those up, with whatever only they have, and its old
 quota is fenced. That attests no disk. Only with --disk-intact does an edge go on with its own log, unfenced.
+For a copy of a trusted disk, that is refused until the original's lease is over, unless you give --never-again.
 
 TARGET is a steward, an edge, region:NAME or all. Only nodes that are waiting are affected. Without
 --disk-intact, members are left waiting if TARGET is one edge, or if any of its edges waits for backups.
@@ -36,17 +37,18 @@ For a name that both a node and a steward have, write edge:NAME or steward:NAME.
 		Example: "  headroom attest north-s1\n  headroom attest edge-003",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return withAdmin(cmd, &to, func(a *admin) error { return a.endWaits(args[0], intact, yes) })
+			return withAdmin(cmd, &to, func(a *admin) error { return a.endWaits(args[0], intact, neverAgain, yes) })
 		},
 	}
 	cmd.ValidArgsFunction = complete(&to.dir, stewardNames)
 	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
 	cmd.Flags().BoolVar(&intact, "disk-intact", false, "attest each waiting node's disk, for its edge as well as its members")
+	cmd.Flags().BoolVar(&neverAgain, "never-again", false, "with --disk-intact, attest that the disks which these were copied from will never start again")
 	cmd.Flags().BoolVar(&yes, "yes", false, "attest without being asked")
 	return cmd
 }
 
-func (a *admin) endWaits(target string, intact, yes bool) error {
+func (a *admin) endWaits(target string, intact, neverAgain, yes bool) error {
 	cluster, err := a.getCluster()
 	if err != nil {
 		return err
@@ -59,6 +61,9 @@ func (a *admin) endWaits(target string, intact, yes bool) error {
 		a.say("No edge of the target %s is waiting for this word. To vouch for one edge's members, name their steward or give --disk-intact.\n"+
 			"'headroom status' says what a steward without a leader needs.\n", target)
 		return nil
+	}
+	for _, order := range orders {
+		order.NeverAgain = neverAgain
 	}
 	orders, unheard := a.addBases(orders)
 	if len(orders) == 0 {
@@ -100,6 +105,9 @@ After a mere power loss, both are so. After a move, they are if the old folder i
 	}
 	if len(unfenced) > 0 {
 		parts = append(parts, fmt.Sprintf("On that word, these edges go on with their own logs and no fence: %s.", someOf(unfenced)))
+		if orders[0].NeverAgain {
+			parts = append(parts, "No disk that one of theirs was copied from will ever start again.")
+		}
 	}
 	return strings.Join(parts, "\n")
 }

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"log/slog"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -18,6 +20,7 @@ func newEdgeCommand() *cobra.Command {
 		Short: "Run one node of a cluster on this machine",
 		Long: `Run one node from the folder that 'headroom init' made for it, until SIGINT or SIGTERM.
 It then hands over the stewards that it leads, closes its log, and exits. SIGHUP is ignored.
+SIGUSR2 is for a restart on the same machine: the log then stays open, so the next start needs no other node.
 It exits with 3 if it is started after it was retired, or if a later start of the same edge has taken its place.
 It exits with 4 if it has stopped but its folder may hold the only copy of a log: keep it then.
 
@@ -32,7 +35,10 @@ Off loopback the API uses TLS and asks clients for a token. Logs go to standard 
 			}
 			return logs.run(cmd, func(log *slog.Logger) error {
 				config.Log = log
-				return daemon.Run(cmd.Context(), config)
+				restart, stop := signal.NotifyContext(cmd.Context(), syscall.SIGUSR2)
+				defer stop()
+				config.Restarts = func() bool { return restart.Err() != nil && cmd.Context().Err() == nil }
+				return daemon.Run(restart, config)
 			})
 		},
 	}

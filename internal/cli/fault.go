@@ -29,7 +29,10 @@ region:NAME or all. Nodes started with 'headroom edge' accept no such command.
   slow       add DELAY to what it sends to other nodes, until heal
   wipe       empty the disk of an edge that is down; its next start is in a new boot
   copy       save a copy of its data
-  restore    as wipe, and put that copy in place of its data`,
+  restore    as wipe, and put that copy in place of its data
+
+To see an edge go on alone through a loss of power, set trust_disk and trust_rtc, and then cut it, power it off
+and restart it. This machine's clock stands in for its battery clock.`,
 		Example: "  headroom fault cut region:north\n  headroom fault heal all --dir /tmp/trial",
 		Args:    cobra.RangeArgs(2, 3),
 		RunE: func(cmd *cobra.Command, args []string) error {

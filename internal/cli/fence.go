@@ -35,6 +35,8 @@ restored log may be missing, and an edge that was cut off may have gone on long 
 `
 	refoundingStatement = `A fence named "refounding" is for all that the edge ever admitted before a steward was refounded.
 `
+	neverAgainStatement = `No disk that held this quota will ever start again, unless it is the one that the edge now runs from.
+`
 	deadStatement = `The quota of each edge that does not answer is freed, and its reservations end. You attest that:
   - every machine that has run it is off;
   - no traffic flows, or will, under any reservation that it admitted.
@@ -42,7 +44,7 @@ To leave those edges alone, give --keep-restored.
 `
 )
 
-func statementFor(found []frozen) (statement string) {
+func statementFor(found []frozen, neverAgain bool) (statement string) {
 	if slices.ContainsFunc(found, func(f frozen) bool { return f.running != nil }) {
 		statement += runningStatement
 	}
@@ -52,6 +54,9 @@ func statementFor(found []frozen) (statement string) {
 	}
 	if slices.ContainsFunc(found, func(f frozen) bool { return f.dead != nil }) {
 		statement += deadStatement
+	}
+	if neverAgain {
+		statement += neverAgainStatement
 	}
 	return statement + "If any of this is untrue, links can be overbooked."
 }
@@ -74,7 +79,10 @@ freed, and its reservations end.
 
 Headroom cannot check that this is safe, so it shows what it knows and asks you to attest it.
 Each such start leaves a fence of its own. --keep-restored ends only the latest, since an earlier
-one may be for admits that a lost disk took with it. --fence or --every-fence ends those too.`,
+one may be for admits that a lost disk took with it. --fence or --every-fence ends those too.
+
+A trusted disk that boots while it is cut off goes on admitting, for up to the lease after a steward
+last heard it. Until then the command is refused, unless --never-again says that it will not boot.`,
 		Example: "  headroom fence end edge-003\n  headroom fence end region:north --keep-restored",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -86,6 +94,7 @@ one may be for admits that a lost disk took with it. --fence or --every-fence en
 	end.Flags().BoolVar(&choice.KeepRestored, "keep-restored", false, "end no reservation: leave dead edges alone, and the fences of earlier starts")
 	end.Flags().BoolVar(&choice.Every, "every-fence", false, "with --keep-restored, end the fences of earlier starts too")
 	end.Flags().StringSliceVar(&choice.Named, "fence", nil, "end only the fence with this `name`, and leave dead edges alone; may be repeated")
+	end.Flags().BoolVar(&choice.NeverAgain, "never-again", false, "attest that the old disks will never start again, and do not wait for their leases")
 	end.MarkFlagsMutuallyExclusive("fence", "every-fence")
 	end.Flags().BoolVar(&yes, "yes", false, "attest without being asked")
 	return commandGroup("fence", "Free frozen quota early", end)
@@ -117,7 +126,7 @@ func (a *admin) endFences(target string, choice operator.FenceChoice, yes bool) 
 	if err := printFrozen(a, found); err != nil {
 		return err
 	}
-	if err := a.attest(yes, target, statementFor(found)); err != nil {
+	if err := a.attest(yes, target, statementFor(found, choice.NeverAgain)); err != nil {
 		return err
 	}
 	// All edges get their orders first, because a refounded steward lets none keep anything until it knows about all.
@@ -149,6 +158,8 @@ func chooseFences(found []frozen, choice operator.FenceChoice) (chosen []frozen,
 	for _, f := range found {
 		if f.running != nil {
 			f.order = choice.Order(f.running)
+		} else {
+			f.forfeit.NeverAgain = choice.NeverAgain
 		}
 		if f.running == nil || f.order != nil {
 			chosen, names = append(chosen, f), append(names, f.order.GetFences()...)

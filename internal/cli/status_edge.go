@@ -38,6 +38,10 @@ func edgeStatus(cmd *cobra.Command, to *target, name string) error {
 func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
 	state := "ready"
 	switch {
+	case e.Alone && e.WhyItAdmitsNothing != "":
+		state = printable(e.WhyItAdmitsNothing)
+	case e.Alone:
+		state = "going on alone: it is waiting for " + e.Waiting
 	case !e.Ready:
 		state = "not ready: it is waiting for " + e.Waiting
 	case e.DiskStalled, e.LogFull:
@@ -52,6 +56,9 @@ func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
 		return printMachine(w, e)
 	}
 	printRecovery(w, e)
+	if e.SpendsUntil != nil {
+		fmt.Fprintf(w, "Where no steward has checked it in, it admits and renews from the quota in its log until %s.\n", moment(e.SpendsUntil))
+	}
 	switch {
 	case e.WhyItAdmitsNothing == operator.DiskNotSaving:
 		fmt.Fprintln(w, "Its disk is not saving, so it confirms nothing.")

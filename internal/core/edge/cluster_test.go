@@ -421,7 +421,7 @@ func (c *cluster) endFences() {
 	const id = 0
 	c.t.Helper()
 	var err error
-	c.Machines[id].Do(func() { err = c.node(id).EndFences(c.node(id).Edge().Saved.Incarnation, nil) })
+	c.Machines[id].Do(func() { err = c.node(id).EndFences(c.node(id).Edge().Saved.Incarnation, nil, disk.NeverAgain) })
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -53,6 +53,8 @@ type Edge struct {
 	from        unit.Mark // The log that the start took ended here.
 	startRecord unit.Position
 	registered  unit.Mark    // The log was synced this far when home checked the run in. It is zero until then.
+	aloneAt     unit.Mono    // It may answer from then on without that. It is Never unless the disk is trusted.
+	alone       bool         // It has begun to.
 	dismissal   *call.Answer // It is set once the run has been abandoned.
 
 	choresAt      unit.Mono // What a routine step passes over is due then.
@@ -62,7 +64,7 @@ type Edge struct {
 
 // openEdge returns the run that a start has decided on, and the job that must be done before it can begin.
 func openEdge(s *site, p *plan.Plan, out *start.Outcome) (*Edge, work.Job) {
-	e := &Edge{site: s, plan: p, state: out.Log.State, verdict: out.Verdict, from: out.From}
+	e := &Edge{site: s, plan: p, state: out.Log.State, verdict: out.Verdict, from: out.From, aloneAt: unit.Never}
 	resumed := out.Kind == view.Resumed
 	e.log = commitlog.New(e.env, e.state.Lineage.Head().Pos)
 	if !resumed && !out.Rewritten {
@@ -73,6 +75,7 @@ func openEdge(s *site, p *plan.Plan, out *start.Outcome) (*Edge, work.Job) {
 	e.quota = quota.New(quota.Config{
 		Holder: e, State: e.state, Save: e.records.SaveState, Self: e.self, Plan: p, Env: e.env, Rand: e.rand, Clock: e.clock, Log: e.log, Pacer: e.pacer,
 	})
+	e.records.ChangedAccounts = e.quota.Changed
 	e.frames = durable.Open(durable.Config{
 		Self: e.self, Plan: p, Env: e.env, Clock: e.clock, Pacer: e.pacer, Log: e.log, Records: e.records, Events: e.shelf, DiskSpace: e.diskSpace, PlanStalled: e.planStalled,
 		Sums: func() *usage.Table { return e.desk.Usage }, Home: e.quota.HomeLeader, Witnesses: e.quota.TakeWitnesses, Bypassed: func() { e.markRun(false) },
@@ -113,7 +116,15 @@ func (e *Edge) begin(out *start.Outcome, boot disk.Boot) {
 		e.quota.ResumeAccounts(boot)
 		e.register()
 	}
-	for _, s := range out.Standings {
+	if out.KeepsAccounts {
+		e.aloneAt = out.AloneAt
+		e.quota.KeepAccounts(out.Accounts, out.From.Run)
+	}
+	e.hearStandings(out.Standings)
+}
+
+func (e *Edge) hearStandings(standings []start.Standing) {
+	for _, s := range standings {
 		if !e.state.Lineage.Lacks(start.Testimony(s.Standing)) { // One that came after the verdict will come again.
 			e.quota.Receive(s.From, s.Standing)
 		}
@@ -143,7 +154,7 @@ func (e *Edge) markRun(resumable bool) {
 }
 
 // serves reports whether requests may be decided.
-func (e *Edge) serves() bool { return e.isRegistered() && !e.frames.IsClosing() }
+func (e *Edge) serves() bool { return (e.isRegistered() || e.alone) && !e.frames.IsClosing() }
 
 // receive takes a message that does not speak against the run.
 func (e *Edge) receive(from unit.NodeID, m wire.Message) {
@@ -172,7 +183,7 @@ func (e *Edge) flush() unit.Mono {
 	e.planConfirmed = e.planConfirmed || e.heardPlan != plan.Rank{} && e.planCurrent()
 	e.frames.MeasureSpace()
 	e.desk.AdvanceForfeit()
-	e.choresAt = min(e.reviewDoubt(), e.desk.Work(now))
+	e.choresAt = min(e.goOnAlone(now), e.reviewDoubt(), e.desk.Work(now))
 	wake := e.followRequests(now)
 	e.choresAt = min(e.choresAt, e.frames.FeedBackups(now))
 	wake = min(wake, e.commit(now))
@@ -193,7 +204,7 @@ func (e *Edge) commit(now unit.Mono) unit.Mono {
 
 // settled reports whether requests and syncs can give work to nothing but followRequests and commit.
 func (e *Edge) settled() bool {
-	return e.serves() && e.adoption == nil && !e.state.Breaks.InDoubt && e.desk.Settled() && e.frames.Shipper.Settled()
+	return e.isRegistered() && e.serves() && e.adoption == nil && !e.state.Breaks.InDoubt && e.desk.Settled() && e.frames.Shipper.Settled()
 }
 
 // close stops the answering of requests, and begins to end the run.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/node"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -21,7 +22,7 @@ func (c *cluster) forfeit() {
 		books, _ := n.Steward(steward, false)
 		for _, e := range books.Edges {
 			if e.Node == 0 {
-				return n.Forfeit(steward, 0, e.Epoch)
+				return n.Forfeit(steward, 0, e.Epoch, disk.NeverAgain)
 			}
 		}
 		return errors.ErrUnsupported

@@ -49,7 +49,7 @@ type News struct {
 
 // News is valid until the edge is next called.
 func (r *Runner) News() News {
-	news := News{InDoubt: r.edge == nil || r.state.Breaks.InDoubt, Witnessed: r.state.Witnessed, WentBack: r.wentBack}
+	news := News{InDoubt: r.edge == nil || r.judging != nil || r.state.Breaks.InDoubt, Witnessed: r.state.Witnessed, WentBack: r.wentBack}
 	if r.wentBack = ""; r.edge != nil {
 		news.BrokeAt = r.state.Breaks.Gaps.Last().To
 	}
@@ -95,8 +95,8 @@ func (r *Runner) Leader(g wire.Group) (unit.NodeID, bool) {
 // Members lists the nodes that may be members of a steward, in order. It is empty unless this edge deals with that steward.
 func (r *Runner) Members(g wire.Group) []unit.NodeID {
 	switch {
-	case r.starting != nil:
-		return r.starting.Members(g)
+	case r.start() != nil:
+		return r.start().Members(g)
 	case r.edge != nil:
 		return r.edge.quota.Members(g)
 	}

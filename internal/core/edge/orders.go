@@ -3,6 +3,8 @@ package edge
 import (
 	"errors"
 
+	"headroom/internal/core/disk"
+	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/edge/start"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -17,6 +19,14 @@ func (r *Runner) DeclarePutBack() {
 	}
 }
 
+// MayAttestDisk refuses AttestDisk for a copy, while its original could go on alone with the same quota.
+func (r *Runner) MayAttestDisk(original disk.Fate) error {
+	if r.starting == nil {
+		return nil
+	}
+	return original.Allows(quota.LeaseLeft(r.starting.CopiedAccounts(), r.clock, r.plan))
+}
+
 // AttestDisk takes an operator's word that the disk is bound, and reports whether a start had yet to judge it.
 func (r *Runner) AttestDisk() bool { return r.starting != nil && r.starting.Attest() }
 
@@ -28,14 +38,14 @@ func (r *Runner) GiveUp(backup unit.NodeID) bool {
 // EndFences has the stewards make quota of some fences, or with no names of all that are not view.Fence.Earlier. The operator attests
 // that those incarnations' machines have been powered off or rebooted since, and that nothing is in use but what the edge lists,
 // with the listed rate, group, links and expiry.
-func (r *Runner) EndFences(shown unit.IncarnationID, names []unit.IncarnationID) error {
+func (r *Runner) EndFences(shown unit.IncarnationID, names []unit.IncarnationID, old disk.Fate) error {
 	if v := r.progress(); r.edge == nil || v.Obstacle != view.NoObstacle {
 		return errors.New("the edge is waiting for " + v.Waiting)
 	}
-	return r.edge.endFences(shown, names)
+	return r.edge.endFences(shown, names, old)
 }
 
-func (e *Edge) endFences(shown unit.IncarnationID, names []unit.IncarnationID) error {
+func (e *Edge) endFences(shown unit.IncarnationID, names []unit.IncarnationID, old disk.Fate) error {
 	switch {
 	case shown != e.state.Lineage.Head().Incarnation:
 		return errors.New("the edge has started in doubt again since it was shown; look at it again")
@@ -44,5 +54,5 @@ func (e *Edge) endFences(shown unit.IncarnationID, names []unit.IncarnationID) e
 	case e.quota.FencesUnheard():
 		return errors.New("the edge has yet to hear from every steward what is fenced")
 	}
-	return e.quota.EndFences(names)
+	return e.quota.EndFences(names, old)
 }

@@ -38,11 +38,11 @@ func (e *Edge) markSecret(l backup.List) {
 
 // LogKey returns the log's key, or nil. A start does not know it until home has answered.
 func (r *Runner) LogKey() (key *wire.LogKey, known bool) {
-	switch {
-	case r.edge != nil:
+	switch starting := r.start(); {
+	case starting == nil && r.edge != nil:
 		return cmp.Or(r.edge.frames.Shipper.List().Wanted.Key, r.state.Backups.Wanted.Key), true
-	case r.starting != nil && r.starting.Register() != nil:
-		return r.starting.Register().Key, true
+	case starting != nil && starting.Register() != nil:
+		return starting.Register().Key, true
 	}
 	return nil, !r.plan.WantsProof()
 }
@@ -52,9 +52,9 @@ func (r *Runner) Proven(m wire.Message) wire.Message {
 	switch key, _ := r.LogKey(); {
 	case key == nil:
 		return m
-	case r.edge != nil:
+	case r.start() == nil:
 		return start.Proven(key, r.edge.run().Number, m)
 	default:
-		return start.Proven(key, r.starting.Register().Newest.Number, m)
+		return start.Proven(key, r.start().Register().Newest.Number, m)
 	}
 }

@@ -83,11 +83,12 @@ type Runner struct {
 	wentBack  string // See News.
 	timeSaved bool   // See TimeSaved.
 
-	// At most one of these is set. With neither, the log is being read again, or the runner has ended.
+	// At most one of starting and edge is set. With neither, the log is being read again, or the runner has ended.
 	starting *start.Machine
 	edge     *Edge
-	job      work.Job   // It replays the log for the next start, or opens the run that the start has decided on.
-	opensBy  *plan.Plan // The run that is being opened has this plan.
+	judging  *start.Machine // It goes on beside an edge that has not waited for it. See alone.go.
+	job      work.Job       // It replays the log for the next start, or opens the run that the start has decided on.
+	opensBy  *plan.Plan     // The run that is being opened has this plan.
 
 	state   *record.State // It is that of the latest log.
 	readAt  unit.Mono     // The log is to be read then. It is Never unless that is wanted.
@@ -194,6 +195,9 @@ func (r *Runner) follow() {
 	r.opensBy = r.plan
 	r.job = work.InOrder(opening, func() bool {
 		r.env.proves = true
+		if r.starting.Alone() {
+			r.judging = r.starting
+		}
 		r.starting, r.opensBy, r.state, r.edge = nil, nil, out.Log.State, e
 		e.records.Fit(r.memory)
 		if e.begin(out, r.boot); e.plan != r.plan {
@@ -224,7 +228,7 @@ func (r *Runner) drop(answer *call.Answer) {
 		r.started = r.clock.Mono()
 		r.disk.Last = start.Run{Mark: cmp.Or(e.registered, r.disk.Last.Mark)}
 	}
-	r.starting, r.edge, r.job, r.opensBy, r.readAt = nil, nil, nil, nil, unit.Never
+	r.starting, r.judging, r.edge, r.job, r.opensBy, r.readAt = nil, nil, nil, nil, nil, unit.Never
 }
 
 var startingAgain = call.Answer{Outcome: call.Unavailable, Cause: "the edge is starting again; the request may yet take effect, so repeat it"}
@@ -288,6 +292,8 @@ func (r *Runner) Receive(from unit.NodeID, m wire.Message) {
 			r.standDown()
 		}
 	case e == nil:
+	case r.judging != nil:
+		r.hearAlone(from, m)
 	case !e.frames.IsClosing() && start.Supersedes(m, e.run()):
 		r.standDown()
 	case !e.state.Lineage.Lacks(start.Testimony(m)):
@@ -322,11 +328,15 @@ func (r *Runner) Flush() unit.Mono {
 	default:
 		wake = r.readAt
 	}
+	judgeAt := unit.Never
+	if r.judging != nil {
+		judgeAt = r.judgeAlone()
+	}
 	r.keepCount()
 	if r.edge != nil {
 		wake = r.edge.flush()
 	}
-	return wake
+	return min(wake, judgeAt)
 }
 
 // Settled reports whether FlushRoutine may stand for Flush, if only requests and syncs have come since that, and the time that it returned has not.
@@ -369,9 +379,14 @@ func (r *Runner) SetPlan(p *plan.Plan) {
 	r.plan, r.env.twice = p, start.Distrust(p, r.self) == ""
 	switch {
 	case r.starting == nil && r.edge == nil:
-	case !r.RunEnded() && (hadHome != hasHome || old.Steward != home.Steward || old != home && !r.Serves()):
+	case !r.RunEnded() && (hadHome != hasHome || old.Steward != home.Steward || old != home && (r.edge == nil || !r.edge.isRegistered())):
+		r.restart()
+	case r.judging != nil && p.LeaseOf(r.self) == 0:
 		r.restart()
 	case r.edge != nil:
+		if r.judging != nil {
+			r.judging.SetPlan(p)
+		}
 		r.edge.setPlan(p)
 	default:
 		r.starting.SetPlan(p)
@@ -394,7 +409,7 @@ func (r *Runner) Submit(t call.Ticket, request *call.Request) (kept bool) {
 	}
 	a := admit.Malformed(request)
 	if a == nil {
-		a = r.unavailable()
+		a = r.undecided(request)
 	}
 	r.env.Answer(t, a)
 	return false

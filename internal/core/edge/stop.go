@@ -31,7 +31,7 @@ func (r *Runner) Close(by unit.Mono) {
 	if r.starting != nil {
 		r.starting.Stop()
 	}
-	if r.edge != nil {
+	if r.judging = nil; r.edge != nil {
 		r.edge.close(by)
 	} else {
 		r.drop(nil)

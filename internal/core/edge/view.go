@@ -4,18 +4,22 @@ import (
 	"fmt"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/edge/start"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/view"
 )
 
-// unavailable answers a request that no run can decide.
-func (r *Runner) unavailable() *call.Answer {
+// undecided answers a request that no run can decide. A Reserve is rejected, so that its caller need not wait for the start.
+func (r *Runner) undecided(request *call.Request) *call.Answer {
 	switch r.ended {
 	case view.Closed:
 		return &call.Answer{Outcome: call.Unavailable, Cause: "the edge is shutting down"}
 	case view.Superseded:
 		return &superseded
+	}
+	if request.Op == call.Reserve && r.plan.LongestLease() > 0 {
+		return &call.Answer{Outcome: call.Rejected, Reason: call.CatchingUp, RetryAfter: quota.RetrySoon}
 	}
 	return &call.Answer{Outcome: call.Unavailable, Cause: "the edge cannot know yet: it is waiting for " + r.progress().Waiting}
 }
@@ -63,6 +67,9 @@ func (e *Edge) describeRun(v *view.Edge) {
 		v.Stage = view.InDoubt
 	default:
 		v.Stage = view.Serving
+	}
+	if e.alone && !e.isRegistered() || e.state.Lineage.Alone() > 0 {
+		e.describeAlone(v)
 	}
 }
 

@@ -69,6 +69,9 @@ func (e *End) Resync(now unit.Mono) {
 	e.unheard = silent
 }
 
+// GiveUp counts the other side as silent until it answers.
+func (e *End) GiveUp() { e.unheard = true }
+
 // Receive notes a message, and reports whether it is newer than all before it, and
 // whether it answers an urgent one.
 func (e *End) Receive(now unit.Mono, h Header) (fresh, answer bool) {

@@ -36,6 +36,20 @@ func (l Lineage) Begin(m unit.Mark) Lineage {
 	return append(slices.Clone(l[max(0, len(l)-maxRuns+1):]), m)
 }
 
+// Alone counts the runs at the end that have gone on without a number of their own. Each has that of the run before it.
+func (l Lineage) Alone() (runs int) {
+	for i := len(l) - 1; i > 0 && l[i].Number != 0 && l[i].Number == l[i-1].Number; i-- {
+		runs++
+	}
+	return runs
+}
+
+// Numbered is where the last run with a number of its own ended. A log ranks by that, since an old disk can write any length alone.
+func (l Lineage) Numbered() unit.Mark { return l[:len(l)-l.Alone()].Head() }
+
+// Number gives the run now writing a number of its own.
+func (l Lineage) Number(n unit.RunNumber) { l[len(l)-1].Number = n }
+
 // Lacks reports whether a witness has heard something that should be in the log, and is not.
 //
 // A run from before the oldest that is listed says nothing. Either a break has done without

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 
+	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/stewards"
 	"headroom/internal/core/unit"
@@ -17,20 +18,20 @@ var errNoEdge = errors.New("a steward machine has no edge")
 
 // EndFences makes quota of some of this edge's fences, if its incarnation is still the one that the operator was shown.
 // No names means all that are not view.Fence.Earlier. It is done once the edge's view no longer shows EndingFences.
-func (n *Node) EndFences(shown unit.IncarnationID, names []unit.IncarnationID) error {
+func (n *Node) EndFences(shown unit.IncarnationID, names []unit.IncarnationID, old disk.Fate) error {
 	if n.edge == nil {
 		return errNoEdge
 	}
-	return n.edge.EndFences(shown, names)
+	return n.edge.EndFences(shown, names, old)
 }
 
 // Forfeit frees all that a steward holds for a dead edge, if the edge's epoch is still the one that was seen.
-func (n *Node) Forfeit(steward unit.StewardID, edge unit.NodeID, seen unit.Epoch) error {
+func (n *Node) Forfeit(steward unit.StewardID, edge unit.NodeID, seen unit.Epoch, old disk.Fate) error {
 	g := n.host.Group(steward)
 	if g == nil || !stewards.On(g).Leading() || int(edge) >= len(n.Plan().Nodes) {
 		return ErrNotStewardLeader
 	}
-	return stewards.On(g).Forfeit(edge, seen)
+	return stewards.On(g).Forfeit(edge, seen, old)
 }
 
 // TakeOrder lets this process found the stewards that a plan refounds on this node, once that plan is adopted.
@@ -39,6 +40,14 @@ func (n *Node) TakeOrder(next *plan.Plan) { n.host.TakeOrder(next) }
 // VouchForReplicas lets this node's replicas stop waiting for other members, and returns their
 // stewards. The operator attests that this disk has lost nothing and has not been cloned.
 func (n *Node) VouchForReplicas() []unit.StewardID { return n.host.Vouch() }
+
+// MayAttestDisk refuses AttestDisk for a copy whose original could still go on alone.
+func (n *Node) MayAttestDisk(original disk.Fate) error {
+	if n.edge == nil {
+		return nil
+	}
+	return n.edge.MayAttestDisk(original)
+}
 
 // AttestDisk lets this node's edge continue with its own log, on the same word, unless a witness contradicts that.
 // It reports whether the edge's start had yet to give its verdict.

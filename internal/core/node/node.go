@@ -52,28 +52,29 @@ type Config struct {
 
 // Node is the state machine.
 type Node struct {
-	self     unit.NodeID
-	env      *trail.Trail
-	features plan.Features
-	unbound  bool // The next start would find the same against the disk as this one did.
-	marked   bool // The boot mark is being kept.
-	clock    *clock.Clock
-	memo     clock.Memo // The boot mark holds this.
-	pacer    work.Pacer
-	plan     *plan.Plan
-	edge     *edge.Runner // It is nil on a steward machine.
-	host     *stewards.Role
-	promises []stewards.Promise // It is reused by each tellStewards.
-	keeper   *backup.Keeper
-	shelf    *shelf.Shelf
-	post     *bundler
-	plans    *planlog.Log
-	rest     rest
-	reach    reach
-	stopping bool
-	alone    bool      // The whole cluster is stopping.
-	closing  bool      // The stop has waited for the stewards.
-	stopAt   unit.Mono // A stopping node closes its run by then, whether or not it still leads.
+	self       unit.NodeID
+	env        *trail.Trail
+	features   plan.Features
+	unbound    bool // The next start would find the same against the disk as this one did.
+	marked     bool // The boot mark is being kept.
+	clock      *clock.Clock
+	memo       clock.Memo // The boot mark holds this.
+	pacer      work.Pacer
+	plan       *plan.Plan
+	edge       *edge.Runner // It is nil on a steward machine.
+	host       *stewards.Role
+	promises   []stewards.Promise // It is reused by each tellStewards.
+	keeper     *backup.Keeper
+	shelf      *shelf.Shelf
+	post       *bundler
+	plans      *planlog.Log
+	rest       rest
+	reach      reach
+	stopping   bool
+	alone      bool      // The whole cluster is stopping.
+	leavesOpen bool      // See LeaveLogOpen.
+	closing    bool      // The stop has waited for the stewards.
+	stopAt     unit.Mono // A stopping node closes its run by then, whether or not it still leads.
 
 	neededBy []unit.StewardID // When the run closed, these had shown no majority without this node.
 

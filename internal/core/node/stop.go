@@ -40,13 +40,22 @@ func (n *Node) Stop() {
 	}
 }
 
+// LeaveLogOpen comes before Stop, if the node is about to start again on this machine. To that start the stop is a crash, so
+// it needs no other node. Without a boot mark it would be a break, and an older release may follow before feature version 8.
+func (n *Node) LeaveLogOpen() {
+	n.leavesOpen = n.edge != nil && !n.stopping && n.marked && n.Plan().Allows(plan.GrowthFeatures)
+}
+
+// LeavesLogOpen reports whether LeaveLogOpen has taken effect.
+func (n *Node) LeavesLogOpen() bool { return n.leavesOpen }
+
 // StopAlone is Stop for when the whole cluster is stopping. It closes the run at once, and the
 // process may end as soon as it has synced what the node has written.
 func (n *Node) StopAlone() { n.stopping, n.stopAt, n.alone = true, 0, true }
 
 // Stopped reports whether a clean stop has nothing more to wait for.
 func (n *Node) Stopped() bool {
-	if n.edge == nil {
+	if n.edge == nil || n.leavesOpen {
 		return n.closing
 	}
 	return n.edge.Closed() || n.alone && n.edge.Sealed()
@@ -54,6 +63,9 @@ func (n *Node) Stopped() bool {
 
 // Unbacked returns an edge.ErrUnbacked if a stop may leave this node's disk with the only copy of a log or of older events, its own or another's, or with a vote that a steward needs.
 func (n *Node) Unbacked() error {
+	if n.leavesOpen {
+		return nil
+	}
 	if n.Plan().Nodes[n.self].State == plan.Retired { // Nothing of its own is live, and retiring has waited for its copies.
 		return nil
 	}
@@ -95,7 +107,7 @@ func (n *Node) stop() unit.Mono {
 		n.neededBy = n.host.Indispensable()
 		n.warnOfMove()
 	}
-	if n.closing = true; n.edge != nil {
+	if n.closing = true; n.edge != nil && !n.leavesOpen {
 		n.edge.Close(n.closeBy())
 	}
 	return unit.Never
@@ -109,7 +121,7 @@ func (n *Node) closeBy() unit.Mono {
 }
 
 func (n *Node) warnOfMove() {
-	if len(n.neededBy) > 0 && !n.alone {
+	if len(n.neededBy) > 0 && !n.alone && !n.leavesOpen {
 		n.env.Note("a steward has no majority without this node; if its folder is moved or copied, 'headroom attest all' must follow the next start", "steward", n.Plan().Stewards[n.neededBy[0]].Name)
 	}
 }

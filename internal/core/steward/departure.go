@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"headroom/internal/core/disk"
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -47,7 +48,7 @@ func (s *Steward) Legacy() ledger.Inheritance { return s.committed.Legacy() }
 
 // Forfeit frees all that is held for a dead edge. The operator attests that its machine is powered
 // off, and that none of its reservations is in use. Only a leader may be asked.
-func (s *Steward) Forfeit(node unit.NodeID, seen unit.Epoch) error {
+func (s *Steward) Forfeit(node unit.NodeID, seen unit.Epoch, old disk.Fate) error {
 	l := s.leader
 	l.adopt()
 	talk := l.session(node)
@@ -56,6 +57,9 @@ func (s *Steward) Forfeit(node unit.NodeID, seen unit.Epoch) error {
 	}
 	if !l.site.Clock.Trusted() { // The edge needs the time to tell what had expired from what was ended.
 		return ErrClockSuspect
+	}
+	if err := old.Allows(l.leased(node)); err != nil {
+		return err
 	}
 	if !l.free(ledger.Op{Forfeit: &ledger.Forfeit{Node: node, Epoch: seen, At: l.site.Clock.Now(), In: l.name.Generation}}) {
 		return ErrChanged

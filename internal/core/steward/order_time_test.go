@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"headroom/internal/core/clock"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/exchange"
 	"headroom/internal/core/unit"
 )
@@ -20,12 +21,12 @@ func TestNoQuotaIsFreedWithoutTheTimeOfTheOrder(t *testing.T) {
 
 	o.site.Clock = clock.New(o.now, 0, rand.New(rand.NewPCG(1, 2)))
 	o.site.Clock.SetPeers([]unit.NodeID{2, 3})
-	if err := o.steward.Forfeit(1, seen); !errors.Is(err, ErrClockSuspect) {
+	if err := o.steward.Forfeit(1, seen, disk.NeverAgain); !errors.Is(err, ErrClockSuspect) {
 		t.Fatalf("a leader whose clock no peer has confirmed answers %v", err)
 	}
 	o.site.Clock = sound
 	ordered := sound.Now()
-	err := o.steward.Forfeit(1, seen)
+	err := o.steward.Forfeit(1, seen, disk.NeverAgain)
 	if o.pass(10 * time.Millisecond); err != nil || o.steward.committed.FirstForfeit(1).At != ordered {
 		t.Errorf("it then answers %v, and has noted %+v", err, o.steward.committed.FirstForfeit(1))
 	}

@@ -12,6 +12,7 @@ type Stage string
 const (
 	Judging    Stage = "unvouched"   // The start has no verdict yet, and may still continue with its own log.
 	Restoring  Stage = "restoring"   // The start is choosing a log, or saving the one that it chose.
+	Alone      Stage = "alone"       // The edge answers from a trusted disk, and home has yet to check it in.
 	Judged     Stage = "vouched"     // The start has its verdict, and home has yet to check it in.
 	CheckingIn Stage = "checking-in" // The edge answers, and some steward has yet to check it in.
 	Serving    Stage = "serving"
@@ -112,6 +113,9 @@ type Edge struct {
 	MemoryFull  bool `pb:"92" since:"7"` // It takes no new ids for that reason.
 
 	StrandedRate unit.Kbps `pb:"130" since:"8"` // The Stranded have this bandwidth.
+
+	SpendsUntil unit.Time `pb:"190" since:"8"` // Until then it spends, on the links of a steward that has not checked it in, what a trusted log holds.
+	Unmeasured  bool      `pb:"191" since:"8"` // It cannot spend that, since no stopwatch has measured its downtime.
 
 	Overdue  Overdue `pb:"150" since:"8"`
 	Pathless bool    `pb:"131" since:"8"` // It is an edge in service, and its plan gives it no path.

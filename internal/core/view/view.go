@@ -36,7 +36,8 @@ type Account struct {
 	Links     []Share        `pb:"8"`
 	Limits    []Share        `pb:"9"` // These are the shares of class limits, by the limits' ids.
 
-	Soon unit.Time `pb:"80" since:"8"` // This is the short horizon, or zero.
+	Leased bool      `pb:"40" since:"8"` // It is not CheckedIn, and the edge spends what its log has kept.
+	Soon   unit.Time `pb:"80" since:"8"` // This is the short horizon, or zero.
 }
 
 // Fence is what an edge's stewards hold for one of its earlier incarnations.

@@ -26,6 +26,15 @@ func readBattery(path string) (time.Duration, error) {
 	return time.Duration(seconds) * time.Second, err
 }
 
+// battery returns the way to read the battery clock. The nodes of a local cluster share one machine, whose power
+// stays on through their faults, so its wall clock stands in.
+func (c Config) battery() func() (time.Duration, error) {
+	if c.TetherIn != nil {
+		return func() (time.Duration, error) { return time.Duration(time.Now().Unix()) * time.Second, nil }
+	}
+	return func() (time.Duration, error) { return readBattery(batteryFile) }
+}
+
 var errBatteryStands = errors.New("it stands still")
 
 // nextSecond waits until a clock that shows whole seconds begins another. That happened after the time that it returns.
@@ -47,11 +56,11 @@ func nextSecond(read func() (time.Duration, error)) (shows time.Duration, after 
 }
 
 // watchBattery reads the battery clock while the plan trusts it. That may take milliseconds, so the node is not locked meanwhile.
-func (d *driver) watchBattery(ctx context.Context) {
+func (d *driver) watchBattery(ctx context.Context, read func() (time.Duration, error)) {
 	for warned := false; ; {
 		var trusted bool
 		if d.with(func(n *node.Node) { trusted = n.TrustsBattery() }); trusted {
-			shows, after, err := nextSecond(func() (time.Duration, error) { return readBattery(batteryFile) })
+			shows, after, err := nextSecond(read)
 			switch {
 			case err == nil:
 				d.with(func(n *node.Node) { n.ReadBattery(shows, after) })

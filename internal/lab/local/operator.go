@@ -35,10 +35,10 @@ func (c *Cluster) setLink(ctx context.Context, link string, down bool) error {
 	return command[v1.SetLinkStateResponse](ctx, c, slices.Sorted(maps.Keys(c.processes)), v1.AdminService_SetLinkState_FullMethodName, request)
 }
 
-// endFences does what 'headroom fence end --keep-restored' does.
+// endFences does what 'headroom fence end --keep-restored --never-again' does. Each edge has only one folder here.
 func (c *Cluster) endFences(ctx context.Context, ids []unit.NodeID) error {
 	return nodedir.EachNode(ids, func(id unit.NodeID) error {
-		request := &v1.EndFencesRequest{Edge: c.folder.Plan.Nodes[id].Name, KeepRestored: true}
+		request := &v1.EndFencesRequest{Edge: c.folder.Plan.Nodes[id].Name, KeepRestored: true, NeverAgain: true}
 		return command[v1.EndFencesResponse](ctx, c, []unit.NodeID{id}, v1.AdminService_EndFences_FullMethodName, request)
 	})
 }

@@ -32,7 +32,7 @@ var Hindrances = []Hindrance{ByDisk, ByClock, ByHome, ByBackups, ByFence, ByStew
 // NeedsCallers reports whether a balancer must still send a hindered edge its calls, since they renew, move or release.
 func NeedsCallers(e *view.Edge) bool {
 	h := HindranceOf(e)
-	return h == ByLinks || h == ByLog || h == ByMemory || h == ByPaths && e.Live > 0
+	return h == ByLinks || h == ByLog || h == ByMemory || (h == ByPaths || e.Stage == view.Alone) && e.Live > 0
 }
 
 // HindranceOf finds none in an edge that is cut off or has a steward away, while that admits from what it holds.
@@ -42,7 +42,7 @@ func HindranceOf(e *view.Edge) Hindrance {
 		return ByDisk
 	case e.ClockSuspect():
 		return ByClock
-	case e.Obstacle == view.AwaitsHome:
+	case e.Obstacle == view.AwaitsHome && !e.AdmitsInPart:
 		return ByHome
 	case len(e.Awaited) > 0:
 		return ByBackups
@@ -81,7 +81,7 @@ func WhyItAdmitsNothing(p *plan.Plan, e *view.Edge) string {
 	case ByDisk:
 		return DiskNotSaving
 	case ByHome:
-		return waiting + "; give that steward a majority, and the edge a way to it"
+		return waiting + whyNotAlone(e) + "; give that steward a majority, and the edge a way to it"
 	case ByBackups:
 		return waiting + "; power up " + placement.SomeOf(nodeNames(p, e.Awaited)) + ", or else run 'headroom attest " + self + "'"
 	case ByFence:
@@ -101,7 +101,18 @@ func WhyItAdmitsNothing(p *plan.Plan, e *view.Edge) string {
 	}
 }
 
-// awaitedHome names the steward without which an edge answers nothing, if it is waiting for that.
+// whyNotAlone says why an edge that has gone on alone admits nothing.
+func whyNotAlone(e *view.Edge) string {
+	switch {
+	case e.Stage != view.Alone:
+		return ""
+	case e.Unmeasured:
+		return ", and only takes releases, since no peer or trusted battery clock has measured its downtime"
+	}
+	return ", and only takes releases, since its log has no lease left"
+}
+
+// awaitedHome names the steward without which an edge admits nothing, if it is waiting for that.
 func awaitedHome(p *plan.Plan, e *view.Edge) string {
 	if home, has := p.Home(e.Node); has && HindranceOf(e) == ByHome {
 		return p.Stewards[home].Name

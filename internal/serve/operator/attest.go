@@ -87,7 +87,7 @@ func (s *Service) Attest(ctx context.Context, r *v1.AttestRequest) (*v1.AttestRe
 	if !ok || topic == topicGiveUp && len(r.GiveUpBackups) == 0 {
 		return nil, status.Error(codes.InvalidArgument, "say what is attested of the disk, or which backups are given up")
 	}
-	q := question{Topic: topic}
+	q := question{Topic: topic, Fate: s.fate(r.NeverAgain)}
 	for _, name := range r.GiveUpBackups {
 		id, err := findNode(s.node.Plan(), name)
 		if err != nil {
@@ -109,6 +109,10 @@ func (s *Service) attestOwnDisk(ctx context.Context, q question, author string) 
 	s.node.Do(func(c Core) {
 		if q.Topic == topicPutBack && c.RunEnded() {
 			err = status.Error(codes.Unavailable, "it is stopping, and can save no declaration; give it with --node-dir before the next start, or again after it")
+			return
+		}
+		if refusal := c.MayAttestDisk(q.Fate); q.Topic == topicIntact && refusal != nil {
+			err = status.Error(codes.FailedPrecondition, refusal.Error())
 			return
 		}
 		var due bool

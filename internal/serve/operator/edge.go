@@ -60,6 +60,8 @@ func describeEdge(p *plan.Plan, e *view.Edge) *v1.GetEdgeResponse {
 		AwaitedBackups:     nodeNames(p, e.Awaited),
 		AwaitedHome:        awaitedHome(p, e),
 		WhyItAdmitsNothing: WhyItAdmitsNothing(p, e),
+		Alone:              e.Stage == view.Alone,
+		SpendsUntil:        timestamp(e.SpendsUntil),
 		Paths:              uint32(e.Paths),
 		FencedPaths:        uint32(e.FencedPaths),
 		Stranded:           uint32(e.Stranded),
@@ -92,7 +94,7 @@ func describeEdge(p *plan.Plan, e *view.Edge) *v1.GetEdgeResponse {
 			})
 		}
 	}
-	describeFences(out, e.Fences)
+	describeFences(out, e.Fences, e.Clock.Now)
 	for _, b := range e.Backups {
 		out.Backups = append(out.Backups, &v1.Backup{Edge: nodeName(p, b.Node), CaughtUp: b.CaughtUp})
 	}

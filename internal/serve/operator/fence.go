@@ -76,11 +76,14 @@ func parseFenceName(name string) (unit.IncarnationID, error) {
 	return unit.IncarnationID(n), nil
 }
 
-func describeFences(out *v1.GetEdgeResponse, fences []view.Fence) {
+func describeFences(out *v1.GetEdgeResponse, fences []view.Fence, now unit.Time) {
 	var lastHeard, until unit.Time
 	for _, f := range fences {
 		lastHeard, until = max(lastHeard, f.LastHeard), max(until, f.Until)
 		out.Fences = append(out.Fences, &v1.Fence{Name: fenceName(f.Name), LastHeard: timestamp(f.LastHeard), Until: timestamp(f.Until), Earlier: f.Earlier, RestoredTo: timestamp(f.RestoredTo)})
+		if f.Leased > 0 {
+			out.Fences[len(out.Fences)-1].LeasedUntil = timestamp(now.Add(f.Leased))
+		}
 	}
 	out.LastHeard, out.FencedUntil = timestamp(lastHeard), timestamp(until)
 }
@@ -90,12 +93,13 @@ type FenceChoice struct {
 	KeepRestored bool     // Dead edges and earlier fences are left alone.
 	Every        bool     // Earlier fences end too.
 	Named        []string // Only these end, unless it is empty.
+	NeverAgain   bool     // The disks that held the quota will never start again.
 }
 
 // Order returns the request for an edge, which names every fence that the operator is to be asked about.
 // It is nil if the edge has fences, and none of them is chosen.
 func (c FenceChoice) Order(edge *v1.GetEdgeResponse) *v1.EndFencesRequest {
-	r := &v1.EndFencesRequest{Edge: edge.Id, Start: edge.Start, NoWait: true, KeepRestored: true}
+	r := &v1.EndFencesRequest{Edge: edge.Id, Start: edge.Start, NoWait: true, KeepRestored: true, NeverAgain: c.NeverAgain}
 	for _, f := range edge.Fences {
 		if c.chooses(f) {
 			r.Fences = append(r.Fences, f.Name)
@@ -119,7 +123,7 @@ func (c FenceChoice) chooses(f *v1.Fence) bool {
 
 // EndFences implements AdminService.
 func (s *Service) EndFences(ctx context.Context, r *v1.EndFencesRequest) (*v1.EndFencesResponse, error) {
-	q := question{Topic: topicEndFences, Start: r.Start, NoWait: r.NoWait}
+	q := question{Topic: topicEndFences, Start: r.Start, NoWait: r.NoWait, Fate: s.fate(r.NeverAgain)}
 	for _, name := range r.Fences {
 		fence, err := parseFenceName(name)
 		if err != nil {
@@ -143,7 +147,7 @@ func (s *Service) endOwnFences(ctx context.Context, q question, author string) e
 		if err = checkShown(q.Start, &e); err != nil {
 			return
 		}
-		err = c.EndFences(e.Saved.Incarnation, q.Fences)
+		err = c.EndFences(e.Saved.Incarnation, q.Fences, q.Fate)
 	})
 	if err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())

@@ -14,6 +14,7 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/codec"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
@@ -71,12 +72,12 @@ func (c fakeCore) Stalled() bool { return c.edge.DiskStalled }
 
 func (c fakeCore) WholePlan() *plan.Plan { return c.Plan() }
 
-func (c fakeCore) EndFences(unit.IncarnationID, []unit.IncarnationID) error {
+func (c fakeCore) EndFences(unit.IncarnationID, []unit.IncarnationID, disk.Fate) error {
 	c.edge.Accounts = nil
 	return nil
 }
 
-func (c fakeCore) Forfeit(id unit.StewardID, edge unit.NodeID, _ unit.Epoch) error {
+func (c fakeCore) Forfeit(id unit.StewardID, edge unit.NodeID, _ unit.Epoch, _ disk.Fate) error {
 	books := c.stewards[id]
 	books.Edges = slices.DeleteFunc(slices.Clone(books.Edges), func(e view.Standing) bool { return e.Node == edge })
 	c.stewards[id] = books
@@ -95,6 +96,7 @@ type fakeCore struct {
 }
 
 func (c fakeCore) VouchForReplicas() []unit.StewardID { return nil }
+func (c fakeCore) MayAttestDisk(disk.Fate) error      { return nil }
 func (c fakeCore) AttestDisk() bool                   { c.vouches++; return true }
 func (c fakeCore) DeclarePutBack()                    { c.putBacks++ }
 func (c fakeCore) RunEnded() bool                     { return c.runEnded }

@@ -3,6 +3,7 @@ package operator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/codec"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -149,8 +151,11 @@ func (s *Service) Forfeit(ctx context.Context, r *v1.ForfeitRequest) (*v1.Forfei
 		if err := a.checkSilent(p, r, now); err != nil {
 			return nil, err
 		}
+		if err := disk.Fate(r.NeverAgain).Allows(a.standing.Leased); err != nil {
+			return nil, status.Error(codes.FailedPrecondition, err.Error())
+		}
 	}
-	if err := s.orderForfeits(ctx, p, accounts); err != nil {
+	if err := s.orderForfeits(ctx, p, accounts, s.fate(r.NeverAgain)); err != nil {
 		return nil, err
 	}
 	if accounts, err = s.accountsOf(ctx, p, id); err != nil {
@@ -160,12 +165,12 @@ func (s *Service) Forfeit(ctx context.Context, r *v1.ForfeitRequest) (*v1.Forfei
 }
 
 // orderForfeits tells the edge's home first, even if that holds nothing, since it is the one steward that a start must hear.
-func (s *Service) orderForfeits(ctx context.Context, p *plan.Plan, accounts []account) error {
+func (s *Service) orderForfeits(ctx context.Context, p *plan.Plan, accounts []account, old disk.Fate) error {
 	if !holdsAny(accounts) {
 		return nil
 	}
 	order := func(a account) error {
-		_, err := s.orderLeader(ctx, question{Topic: topicForfeit, Steward: a.Steward, Basis: basis{Accounts: []accountBasis{a.accountBasis}}})
+		_, err := s.orderLeader(ctx, question{Topic: topicForfeit, Steward: a.Steward, Basis: basis{Accounts: []accountBasis{a.accountBasis}}, Fate: old})
 		return err
 	}
 	if accounts[0].isAtHome(p) {
@@ -231,10 +236,19 @@ func (s *Service) forfeit(ctx context.Context, q question, author string) error 
 			return err
 		}
 		due = true
-		return c.Forfeit(q.Steward, seen.Node, a.Epoch)
+		err := c.Forfeit(q.Steward, seen.Node, a.Epoch, q.Fate)
+		if errors.As(err, new(disk.LeaseError)) { // Any other refusal passes, and is tried again.
+			return status.Error(codes.FailedPrecondition, err.Error())
+		}
+		return err
 	})
 	if err == nil && due {
 		s.logChange(author, "free the quota of dead edge "+nodeName(s.node.Plan(), seen.Node))
 	}
 	return err
+}
+
+// fate is an operator's word as a question carries it. No disk has a lease while nodes may be too old to know of that word.
+func (s *Service) fate(neverAgain bool) disk.Fate {
+	return disk.Fate(neverAgain && s.node.Plan().Allows(plan.GrowthFeatures))
 }

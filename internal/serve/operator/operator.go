@@ -15,6 +15,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
@@ -53,10 +54,11 @@ type Core interface {
 	Steward(id unit.StewardID, holders bool) (view.Steward, bool)
 	Propose(p *planlog.Proposal) error
 	TakeOrder(next *plan.Plan)
-	EndFences(shown unit.IncarnationID, names []unit.IncarnationID) error
+	EndFences(shown unit.IncarnationID, names []unit.IncarnationID, old disk.Fate) error
 	PermitFenceEnd(steward unit.StewardID, edge unit.NodeID, fences []unit.IncarnationID)
-	Forfeit(steward unit.StewardID, edge unit.NodeID, seen unit.Epoch) error
+	Forfeit(steward unit.StewardID, edge unit.NodeID, seen unit.Epoch, old disk.Fate) error
 	VouchForReplicas() []unit.StewardID
+	MayAttestDisk(original disk.Fate) error
 	AttestDisk() bool
 	GiveUpBackups(backups []unit.NodeID) (givenUp []unit.NodeID)
 	DeclarePutBack()

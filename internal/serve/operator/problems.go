@@ -260,8 +260,12 @@ var edgeProblems = []edgeProblem{{
 	has: is(v1.Health_HEALTH_CLOCK_SUSPECT), text: "No peer confirms the clocks of these edges", cost: "They admit nothing.", critical: true,
 	remedy: fixed("Mend their time synchronisation."),
 }, {
+	has:  func(e *v1.EdgeSummary) bool { return e.AloneUntil != nil },
+	text: "These edges have rebooted, and go on alone without their home steward", cost: "They admit only from the quota that they held, and only until its lease ends.", critical: true,
+	remedy: fixed("Give that steward a majority, and the edges a way to it."),
+}, {
 	has: func(e *v1.EdgeSummary) bool {
-		return e.Health == v1.Health_HEALTH_WAITING && len(e.AwaitedBackups) == 0 && e.AwaitedHome == ""
+		return e.Health == v1.Health_HEALTH_WAITING && len(e.AwaitedBackups) == 0 && e.AwaitedHome == "" && e.AloneUntil == nil
 	},
 	text: "These edges run, but are not ready", cost: "They reject on some or all paths.", critical: true,
 	remedy: func(names []string) string {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"headroom/internal/core/codec"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
@@ -84,7 +85,8 @@ type question struct {
 	Keys             []ledger.EdgeKey `pb:"60" since:"7"`
 	Exports          []exportID       `pb:"45" since:"7"` // With topicEdge: the sender knows of these.
 
-	Links []string `pb:"80" since:"8"`
+	Links []string  `pb:"80" since:"8"`
+	Fate  disk.Fate `pb:"90" since:"8"`
 }
 
 type reply struct {

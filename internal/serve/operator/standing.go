@@ -157,6 +157,9 @@ func (s *standing) describe(p *plan.Plan, id unit.NodeID, now time.Time) *v1.Edg
 	if s.own != nil {
 		out.Answers, out.Waiting, out.AwaitedBackups, out.AwaitedHome = true, s.own.Waiting, nodeNames(p, s.own.Awaited), awaitedHome(p, s.own)
 		out.AdmitsNothing = !n.StewardMachine && HindranceOf(s.own) != Unhindered
+		if s.own.Stage == view.Alone {
+			out.AloneUntil = timestamp(s.own.SpendsUntil)
+		}
 	} else if !s.silent {
 		out.AdmitsNothing = s.DiskStalled || s.ClockSuspect || s.MemoryFull || s.unwitnessed || s.pathless || isAll(s.FencedPaths, s.Paths)
 	}

@@ -136,7 +136,7 @@ func TestFoundersInheritOnlyTheLastGenerationsKeysFromMachines(t *testing.T) {
 func TestAFenceEndThatARefoundingOvertakesIsNoSuccess(t *testing.T) {
 	show := func(fences ...view.Fence) *v1.GetEdgeResponse {
 		shown := &v1.GetEdgeResponse{Start: startName(&view.Edge{Fences: fences})}
-		describeFences(shown, fences)
+		describeFences(shown, fences, 0)
 		return shown
 	}
 	lost, first, second := view.Fence{Name: 2}, view.Fence{Until: 100, Earlier: true}, view.Fence{Until: 200}

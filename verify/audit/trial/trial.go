@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,21 +20,24 @@ import (
 type Trial struct {
 	Name string
 	// Needs are the kinds of evidence, beyond the usual, without which a pass would be empty.
-	Needs    []string
-	maxTTL   time.Duration // zero for the network's own
-	edges    int           // zero for nine, or else two or three
-	byHand   bool          // the network has the link history.ByHand
-	spare    bool          // the network has a further link, on no path at first
-	trusted  bool          // every edge has trust_disk
-	keeps    bool          // the load has long-lived reservations too
-	rich     bool          // the load uses groups, classes, options, wait, owners, events and a protected path
-	machines bool          // five steward machines keep the ledgers
-	waits    bool          // the topology has a wait
-	tenants  bool          // three tenants share the load, and there are limits
-	gateways bool          // most sessions go through two gateways
-	calls    bool          // the gateways serve Rx, and the network has links for that
-	routed   bool          // the cluster is given an inventory
-	tiered   bool          // the network has a third class, and links for steady sessions
+	Needs     []string
+	maxTTL    time.Duration // zero for the network's own
+	lease     time.Duration // likewise
+	edges     int           // zero for nine, or else two or three
+	byHand    bool          // the network has the link history.ByHand
+	spare     bool          // the network has a further link, on no path at first
+	trusted   bool          // every edge has trust_disk,
+	untrusted string        // but for those of this region
+	batteries []string      // these regions have trust_rtc
+	keeps     bool          // the load has long-lived reservations too
+	rich      bool          // the load uses groups, classes, options, wait, owners, events and a protected path
+	machines  bool          // five steward machines keep the ledgers
+	waits     bool          // the topology has a wait
+	tenants   bool          // three tenants share the load, and there are limits
+	gateways  bool          // most sessions go through two gateways
+	calls     bool          // the gateways serve Rx, and the network has links for that
+	routed    bool          // the cluster is given an inventory
+	tiered    bool          // the network has a third class, and links for steady sessions
 	// Upgrades says that the cluster begins on the previous release, which BuildPrevious must have put beside the trial's folder.
 	Upgrades bool
 	script   func(*stage)
@@ -72,6 +76,11 @@ func (t Trial) network() history.Network {
 	}
 	if t.trusted {
 		network.Trust("all")
+	}
+	network.Lease = max(network.Lease, t.lease)
+	for i, e := range network.Edges {
+		network.Edges[i].TrustDisk = e.TrustDisk && e.Region != t.untrusted
+		network.Edges[i].TrustRTC = slices.Contains(t.batteries, e.Region)
 	}
 	if t.tenants {
 		network = traffic.WithTenants(network)
@@ -259,11 +268,11 @@ func (s *stage) rollBack(edge string) {
 }
 
 // rollBackCutOff starts an old disk where none of those who have heard more can reach it.
-func (s *stage) rollBackCutOff(edge string, reboots bool) {
+func (s *stage) rollBackCutOff(edge string, reboots bool, seconds float64) {
 	s.snapshot(edge)
 	s.cutAround(edge, func() {
 		s.spoilAcross("rollback", edge, reboots, func() { s.must(s.cluster.rollBack(edge)) })
-		s.wait(2)
+		s.wait(seconds)
 	})
 }
 

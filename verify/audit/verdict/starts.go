@@ -144,6 +144,7 @@ func (j *judge) checkExits() {
 }
 
 // checkWaitsForHome wants an edge that starts while it is cut off to answer nothing, unless only its process had crashed.
+// A trusted disk that has lost power waits only for its witnesses.
 func (j *judge) checkWaitsForHome() {
 	for _, f := range j.Faults {
 		if !f.Kills() || f.Label == history.Kill || f.Label == history.Corrupt {
@@ -151,7 +152,12 @@ func (j *judge) checkWaitsForHome() {
 		}
 		for _, edge := range f.Edges {
 			for _, cut := range j.Faults {
-				if cut.Kind == history.Cut && cut.Hits(edge) && cut.Began < f.Ending && f.Ended < cut.Ending {
+				switch {
+				case cut.Kind != history.Cut || !cut.Hits(edge) || f.Ending <= cut.Began || cut.Ending <= f.Ended:
+				case j.mayGoOnAlone(f, edge):
+					j.expectSilence(f, edge, min(cut.Ending, f.Ending+witnessWait), HomeWaits)
+					j.checkAlone(f, cut, edge)
+				default:
 					j.expectSilence(f, edge, cut.Ending, HomeWaits)
 				}
 			}

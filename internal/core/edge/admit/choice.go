@@ -232,7 +232,7 @@ func (d *Desk) barred(k book.Key, c *choice, was *charge.Holding, old book.Entry
 	}
 	later := c.outlasts(old) && !c.stays
 	for _, s := range c.Route.Shares {
-		if c.Rate > s.Capacity && !s.Leaving && s.CheckedIn() && c.More(s, was) > 0 {
+		if c.Rate > s.Capacity && !s.Leaving && s.Spendable() && c.More(s, was) > 0 {
 			return s.Rejection(call.LinkFull, retryNever)
 		}
 	}

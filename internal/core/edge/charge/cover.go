@@ -160,7 +160,7 @@ func (b *Books) moreCovered(k book.Key, s *quota.Share, is, was *Holding) unit.K
 func (b *Books) Ask(k book.Key, is, was *Holding) {
 	var lacks []quota.Lack
 	for _, s := range is.Route.Shares {
-		if !s.CheckedIn() || !b.Overdraws(k, s, is, was) {
+		if !s.Spendable() || !b.Overdraws(k, s, is, was) {
 			continue
 		}
 		amount := is.Rate

@@ -12,6 +12,9 @@ import (
 // refilled after it. It waits a little for the backups' word, and for the refills that this calls for.
 // That record and those refills go to the backups without the disk if that has stalled.
 // Nothing else does, since a copy that is ahead of the disk contradicts the next start.
+//
+// A trusted disk's close record is the exception. If the disk lacked it, the edge could go on alone from that disk,
+// while a new folder went on from the backups' copy, and both would spend the same quota.
 
 const (
 	hearPatience  = 500 * time.Millisecond // A close waits this long for a backup's word, or twice that if none has a whole copy.
@@ -28,16 +31,32 @@ type closing struct {
 
 // bypassDisk lets the backups have a close that the disk does not save. It returns the present if it gave them more.
 func (l *Frames) bypassDisk(now unit.Mono) unit.Mono {
-	if !l.closing.begun || !l.logStalled() || l.shipped == len(l.inFlight) {
+	if !l.closing.begun || !l.logStalled() {
+		return unit.Never
+	}
+	frames := l.mayBypass(now)
+	if l.shipped >= frames {
 		return unit.Never
 	}
 	l.Bypassed()
-	for i := range l.inFlight {
+	for i := range frames {
 		l.inFlight[i].Unsynced = true
 	}
-	l.ship(len(l.inFlight))
+	l.ship(frames)
 	l.closing.sealedAt = now
 	return now
+}
+
+// mayBypass counts the frames in flight that may go to the backups without the disk. With no close to follow, only a refill is worth that.
+func (l *Frames) mayBypass(now unit.Mono) int {
+	switch {
+	case l.Plan.LeaseOf(l.Self) == 0:
+	case l.shipped == 0 && !l.compactionNeeded(now):
+		return 0
+	case l.Log.Sealed():
+		return len(l.inFlight) - 1
+	}
+	return len(l.inFlight)
 }
 
 // sealAt is when to write the close record, unless the backups answer first.
@@ -84,7 +103,7 @@ func (l *Frames) Closed(offering bool) bool {
 	case !l.Log.Sealed():
 		return false
 	case l.Log.Busy():
-		return l.closeShipped() && l.Shipper.Complete()
+		return l.logStalled() && l.shipped >= l.mayBypass(l.Clock.Mono()) && l.Shipper.Complete()
 	case !l.shipping:
 		return true
 	}

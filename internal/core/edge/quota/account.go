@@ -16,9 +16,8 @@ import (
 // maxOutbox stops reports from piling up behind a stalled disk.
 const maxOutbox = 16
 
-// account is this edge's standing with one steward. None of it is logged. A run's check-in
-// fetches it from the ledger, which from then on ignores earlier runs, and the boot mark keeps it
-// for the run's next process.
+// account is this edge's standing with one steward. A run's check-in fetches it from the ledger, which from then on
+// ignores earlier runs. The boot mark keeps it for the run's next process, and a trusted disk's log for the next boot.
 type account struct {
 	contact.Contact
 	shares []*Share
@@ -34,7 +33,9 @@ type account struct {
 	horizon   unit.Time
 	promise   promise
 	soon      shortHorizon
+	lease     lease
 	mark      accountMark
+	log       accountLog
 	offering  bool // The run has closed, and the steward has yet to take the offer of its slack.
 
 	outgrown unit.Time // A plan has raised max_ttl, so the horizon will move to at least this time.
@@ -65,7 +66,9 @@ type outgoing struct {
 // refound moves the account to its steward's new generation, to which it will claim its old quota.
 func (a *account) refound(c contact.Contact) {
 	for _, s := range a.shares {
-		s.carried = s.quota()
+		if s.carried = 0; a.checkedIn { // What a log has kept may be freed on an operator's word, before the edge comes to declare it.
+			s.carried = s.quota()
+		}
 		if s.draining {
 			s.fitted = wire.Unknown
 		}
@@ -76,7 +79,7 @@ func (a *account) refound(c contact.Contact) {
 
 // enter begins an epoch, whose totals start from zero.
 func (a *account) enter(epoch unit.Epoch) {
-	a.epoch, a.checkedIn, a.horizon = epoch, false, 0
+	a.epoch, a.checkedIn, a.horizon, a.lease = epoch, false, 0, lease{}
 	a.promise.until, a.promise.lastsTo = 0, 0
 	a.fences, a.soon = fenceList{}, shortHorizon{}
 	for _, s := range a.shares {
@@ -92,9 +95,13 @@ func (a *account) horizonOnItsWay(now unit.Mono) bool {
 
 // Flush serves the accounts that are due, and returns when the next will be.
 func (q *Accounts) Flush(now unit.Mono) unit.Mono {
+	if q.kept.parts != nil {
+		q.takeUpKept()
+	}
 	wake := unit.Never
 	for _, a := range q.accounts {
 		q.followHorizon(a)
+		wake = min(wake, q.followLease(a))
 		if now >= a.wake || a.lines.Owed() {
 			q.serve(now, a)
 		}
@@ -168,6 +175,7 @@ func (a *account) post(to unit.NodeID, m wire.Message) {
 
 // report sends the account's news. A further page also goes on with a restatement.
 func (q *Accounts) report(now unit.Mono, a *account, further bool) {
+	q.awaitLog(a)
 	r := &wire.Report{Group: a.Group, Epoch: a.epoch, Run: q.head().Run, EndFences: q.fenceOrder(a)}
 	last := q.witnessed(a)
 	r.Promise, r.Proof = last.Promise, last.PromiseProof
@@ -273,7 +281,9 @@ func (q *Accounts) hearStatement(from unit.NodeID, m *wire.Statement) {
 	if answered {
 		refill = a.end.Trip()
 	}
-	q.hearHorizon(a, m)
+	if q.hearHorizon(a, m); fresh {
+		q.hearLease(a, m)
+	}
 	a.wake = 0
 	q.pacer.Spend(work.Cost(len(m.Lines)) * work.Change)
 	q.hearFences(a, m.Fences)

@@ -128,6 +128,7 @@ func (q *Accounts) SwitchTo(a *Adoption, use *usage.Table) {
 		account.end.Resync(q.clock.Mono())
 		account.wake, account.renewAt = 0, 0 // A renewal says which plan the edge follows.
 	}
+	q.followTrust()
 	q.touchAll()
 }
 
@@ -160,7 +161,7 @@ func (q *Accounts) changeLink(c *linkChange, use *usage.Table) {
 	for i, limit := range s.Limits() {
 		if limit.account == nil {
 			s.account.add(limit)
-			limit.inherits = s.CheckedIn() && !s.Overdrawn()
+			limit.inherits = s.Spendable() && !s.Overdrawn()
 		}
 		planned := c.limits[i]
 		limit.Name, limit.Leaving, limit.band, limit.standby, limit.standbyWanted = s.Name, s.Leaving, 0, 0, 0

@@ -151,6 +151,7 @@ func (q *Accounts) reviewAllowance(now unit.Mono, s *Share) unit.Mono {
 		next = min(next, l.margin.trimAt)
 	default:
 		l.totals.Lowered += has - use - band.aim
+		q.logFirst(s)
 		l.margin.trimAt = now.Add(q.plan.Renewal())
 		a.gate = max(a.gate, q.log.Latest())
 		if idle > band.most { // Otherwise it waits for the next renewal, unless a line leaves anyway.

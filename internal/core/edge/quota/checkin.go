@@ -57,7 +57,7 @@ func (q *Accounts) hearStanding(from unit.NodeID, m *wire.Standing) {
 func (q *Accounts) checkIn(now unit.Mono, a *account) unit.Mono {
 	head, last := q.head(), q.witnessed(a)
 	switch {
-	case a != q.home && !q.registered:
+	case a != q.home && !q.registered, q.state.Lineage.Alone() > 0:
 		return unit.Never
 	case q.awaitsBackups(now, a): // A new number would outrank the replacement's.
 		return now.Add(expiryPoll)
@@ -141,7 +141,7 @@ func (q *Accounts) welcome(a *account) {
 // Register lets the run check in with the stewards other than its home.
 func (q *Accounts) Register() {
 	q.registered = true
-	q.wakeAccounts()
+	q.Wake()
 }
 
 func (q *Accounts) rememberLeader(a *account) {

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"slices"
 	"sort"
+	"time"
 
+	"headroom/internal/core/disk"
 	"headroom/internal/core/edge/record"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
@@ -18,6 +20,8 @@ type fenceList struct {
 	heard bool
 	list  []wire.Fence
 	sums  map[unit.LinkID]unit.Kbps // It is nil until known has been asked about this list.
+
+	leases map[unit.IncarnationID]unit.Mono // See hearFenceLeases.
 }
 
 // hear takes a statement's list. Within an epoch fences only end, so
@@ -66,6 +70,7 @@ func (s *Share) fenced() unit.Kbps { return s.account.fences.known()[s.Link] }
 
 func (q *Accounts) hearFences(a *account, told []wire.Fence) {
 	a.fences.hear(told)
+	q.hearFenceLeases(a, told)
 	if b := &q.state.Breaks; !b.InDoubt && q.fencedForABreak(a) { // The plan by which the doubt ended lacked this steward.
 		b.InDoubt = true
 		q.save()
@@ -140,7 +145,7 @@ func (a *account) keep(amount func(*Share) unit.Kbps) *wire.Keep {
 }
 
 // EndFences logs an operator's order, which the reports then repeat until it has been carried out.
-func (q *Accounts) EndFences(names []unit.IncarnationID) error {
+func (q *Accounts) EndFences(names []unit.IncarnationID, old disk.Fate) error {
 	fences := q.describeFences()
 	if len(names) == 0 {
 		for _, f := range fences {
@@ -151,6 +156,15 @@ func (q *Accounts) EndFences(names []unit.IncarnationID) error {
 	}
 	if len(names) == 0 && len(fences) > 0 {
 		return errors.New("none of the edge's fences was named, and each is older than its last break; look at it again")
+	}
+	var leased time.Duration
+	for _, f := range fences {
+		if slices.Contains(names, f.Name) {
+			leased = max(leased, f.Leased)
+		}
+	}
+	if err := old.Allows(leased); err != nil {
+		return err
 	}
 	q.CountWhole()
 	all := true
@@ -183,6 +197,7 @@ func (q *Accounts) describeFences() (shown []view.Fence) {
 			if i < 0 {
 				i, shown = len(shown), append(shown, view.Fence{Name: f.Name})
 			}
+			shown[i].Leased = max(shown[i].Leased, a.fences.leases[f.Name].Sub(q.clock.Mono()))
 			shown[i].Soon = max(shown[i].Soon, f.Soon)
 			shown[i].Until, shown[i].LastHeard = max(shown[i].Until, f.Until), max(shown[i].LastHeard, f.Renewed)
 		}

@@ -68,7 +68,7 @@ func (q *Accounts) forfeited(a *account, m *wire.Standing, at unit.Time) {
 	q.clearForfeits(a, past)
 	q.meet(m.Group)
 	q.save()
-	q.wakeAccounts()
+	q.Wake()
 }
 
 func (q *Accounts) clearForfeits(a *account, before unit.Mark) {
@@ -92,7 +92,7 @@ func (q *Accounts) beginForfeit(now unit.Mono, a *account) unit.Mono {
 }
 
 // MayBeForfeit reports whether the share's steward has yet to say if the reservations on it have been ended.
-func (s *Share) MayBeForfeit() bool { return s.account != nil && !s.account.checkedIn }
+func (s *Share) MayBeForfeit() bool { return s.account != nil && !s.account.spendable() }
 
 // EndedBefore reports whether home has told of a forfeit before a reservation's expiry, which its own stewards have yet to confirm.
 // The operator vouched that all of the edge's traffic had stopped, so it has not run until then.

@@ -85,6 +85,7 @@ func (q *Accounts) reviewShare(now unit.Mono, s *Share) unit.Mono {
 // handBack returns some of a share's slack. The next report says so, once the releases behind it are synced.
 func (q *Accounts) handBack(s *Share, slack unit.Kbps) {
 	s.returned += slack
+	q.logFirst(s)
 	q.moved += slack
 	s.account.gate = max(s.account.gate, q.log.LastFree())
 }

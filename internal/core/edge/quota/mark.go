@@ -15,9 +15,9 @@ import (
 
 // This file keeps what lets a crashed process go on.
 //
-// The quota is in the boot mark and not in the log, since only a process of the same boot may spend
-// it without a check-in. The marked quota never exceeds the ledger's: a grant is marked after it is
-// committed, and a return before it is sent.
+// The boot mark has the quota, which a process of the same boot may spend without a check-in. That costs no sync,
+// and serves on any disk. The marked quota never exceeds the ledger's: a grant is marked after it is committed,
+// and a return before it is sent. logged.go keeps the same for a trusted disk's next boot.
 
 var resumedKey = disk.LogID{Kind: disk.Resumed}
 
@@ -33,6 +33,7 @@ type markedAccount struct {
 	CheckedIn bool        `pb:"2"`
 	Horizon   unit.Time   `pb:"3"`
 	Leader    unit.NodeID `pb:"4"`
+	Lease     unit.Time   `pb:"5" since:"8"`
 	Soon      unit.Time   `pb:"80" since:"8"`
 }
 
@@ -94,60 +95,78 @@ func (m *accountMark) note(s *Share) {
 	}
 }
 
-// markAccount writes what has changed of an account.
+// markAccount writes what has changed of an account. The log's next frame gets the same.
 func (q *Accounts) markAccount(a *account) {
-	of := markedEpoch{Group: a.Group, Run: q.head().Run, Epoch: a.epoch}
 	for _, p := range a.mark.pages {
-		page := markedPage{Of: of, Shares: q.markedShares(a, p)}
-		q.pacer.Spend(linksPerPage*work.Glance + work.Cost(len(page.Shares))*work.Lookup)
-		q.env.Remember(a.pageKey(p), codec.Marshal(&page))
+		q.env.Remember(a.pageKey(p), codec.Marshal(q.markedPage(a, p, (*Share).asMarked)))
+		q.logLater(a, p)
 	}
 	a.mark.pages = a.mark.pages[:0]
-	if m := (markedAccount{Of: of, CheckedIn: a.checkedIn, Horizon: a.horizon, Leader: a.Leader, Soon: a.soon.at}); m != a.mark.written {
-		a.mark.written = m
+	if m := q.markedAccount(a); m != a.mark.written {
+		a.mark.written, q.logBehind = m, q.logs
 		q.env.Remember(a.markKey(), codec.Marshal(&a.mark.written))
 	}
 }
 
-func (q *Accounts) markedShares(a *account, p sharePage) (marked []markedShare) {
+func (q *Accounts) markedEpoch(a *account) markedEpoch {
+	return markedEpoch{Group: a.Group, Run: q.head().Run, Epoch: a.epoch}
+}
+
+func (q *Accounts) markedAccount(a *account) markedAccount {
+	return markedAccount{Of: q.markedEpoch(a), CheckedIn: a.checkedIn, Horizon: a.horizon, Leader: a.Leader, Lease: a.lease.until, Soon: a.soon.at}
+}
+
+func (q *Accounts) markedPage(a *account, p sharePage, as func(*Share) markedShare) *markedPage {
+	page := &markedPage{Of: q.markedEpoch(a)}
 	for i := range unit.LinkID(linksPerPage) {
 		link := q.shares[unit.LinkID(p)*linksPerPage+i]
 		if link == nil || link.account != a {
 			continue
 		}
-		shares := link.nest
-		if shares == nil {
-			shares = []*Share{link}
-		}
-		for _, s := range shares {
-			marked = append(marked, markedShare{Link: s.Link, Granted: s.granted, Returned: s.sent, Draining: s.draining, Inherits: s.inherits, Overfull: s.overfull, Long: s.long.saved()})
+		page.Shares = append(page.Shares, as(link))
+		for _, limit := range link.Limits() {
+			page.Shares = append(page.Shares, as(limit))
 		}
 	}
-	return marked
+	q.pacer.Spend(linksPerPage*work.Glance + work.Cost(len(page.Shares))*work.Lookup)
+	return page
 }
 
+func (s *Share) asMarked() markedShare {
+	return markedShare{Link: s.Link, Granted: s.granted, Returned: s.sent, Draining: s.draining, Inherits: s.inherits, Overfull: s.overfull, Long: s.long.saved()}
+}
+
+// ResumeAccounts goes on with those of the run's last process.
 func (q *Accounts) ResumeAccounts(b disk.Boot) {
 	nth := trail.Recall[resumptions](b, resumedKey).Count + 1
 	q.env.Remember(resumedKey, codec.Marshal(&resumptions{nth}))
 	for _, a := range q.accounts {
 		a.end.Resume(nth)
 		m := trail.Recall[markedAccount](b, a.markKey())
-		if !m.CheckedIn || m.Of.Group != a.Group || m.Of.Run != q.head().Run {
-			a.succession.open = a.Group.Generation > 0
+		ours := m.Of.Group == a.Group && m.Of.Run == q.head().Run
+		if ours && m.CheckedIn { // A check-in would fetch the ledger's totals, which lack the returns that are still on their way under this run.
+			q.resumeAccount(a, m, b)
+			q.welcome(a)
 			continue
 		}
-		// A check-in would fetch the ledger's totals, which lack the returns that are still on their way under this run.
-		a.epoch, a.horizon, a.stocked = m.Of.Epoch, m.Horizon, true
-		q.moveSoon(a, m.Soon)
-		if int(m.Leader) < len(q.plan.Nodes) { // Otherwise it joined in a plan that has yet to arrive.
-			a.Leader = m.Leader
+		a.succession.open = a.Group.Generation > 0
+		if ours && m.Lease != 0 {
+			q.resumeAccount(a, m, b)
+			q.goOnUnchecked(a)
 		}
-		for p := range sharePage(len(q.plan.Links)/linksPerPage + 1) {
-			if page := trail.Recall[markedPage](b, a.pageKey(p)); page.Of == m.Of {
-				q.resumeShares(a, page.Shares)
-			}
+	}
+}
+
+func (q *Accounts) resumeAccount(a *account, m markedAccount, b disk.Boot) {
+	a.epoch, a.horizon, a.lease, a.stocked = m.Of.Epoch, m.Horizon, lease{m.Lease, q.clock}, true
+	q.moveSoon(a, m.Soon)
+	if int(m.Leader) < len(q.plan.Nodes) && a.heard == nil { // Otherwise it joined in a plan that has yet to arrive, or another has spoken.
+		a.Leader = m.Leader
+	}
+	for p := range sharePage(len(q.plan.Links)/linksPerPage + 1) {
+		if page := trail.Recall[markedPage](b, a.pageKey(p)); page.Of == m.Of {
+			q.resumeShares(a, page.Shares)
 		}
-		q.welcome(a)
 	}
 }
 

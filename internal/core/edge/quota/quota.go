@@ -94,6 +94,10 @@ type Accounts struct {
 
 	unsorted bool // See BeginSorting.
 
+	kept      keptAccounts
+	logs      bool // The log has the accounts,
+	logBehind bool // and lacks some change to them.
+
 	unlogged record.Witnesses
 	logAt    unit.Mono // They need a frame from then on.
 	reviews  reviews
@@ -136,7 +140,8 @@ func (q *Accounts) openAccount(steward unit.StewardID) *account {
 	return q.accounts[at]
 }
 
-func (q *Accounts) wakeAccounts() {
+// Wake has the next Flush serve every account.
+func (q *Accounts) Wake() {
 	for _, a := range q.accounts {
 		a.wake = 0
 	}

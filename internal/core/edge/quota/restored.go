@@ -124,7 +124,7 @@ func (s *Share) short() bool { return s.Overdrawn() && s.charged() > s.quota() }
 func (q *Accounts) AllFits() bool {
 	q.pacer.Spend(work.Cost(len(q.shares)) * work.Glance)
 	for _, s := range q.shares {
-		if s.used > 0 && (!s.CheckedIn() || s.Overdrawn() || s.Excuses()) {
+		if s.used > 0 && (!s.Spendable() || s.Overdrawn() || s.Excuses()) {
 			return false
 		}
 	}

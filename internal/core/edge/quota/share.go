@@ -93,7 +93,7 @@ func (s *Share) Bars(now unit.Mono, expires unit.Time, grows func() bool) *call.
 	switch {
 	case s.Leaving && grows():
 		return &call.Answer{Outcome: call.Frozen, Cause: "link " + s.Name + " is no longer on this edge's paths; the reservation stands until it expires"}
-	case !s.CheckedIn():
+	case !s.Spendable():
 		return s.Rejection(call.CatchingUp, RetrySoon)
 	case s.Down && grows():
 		return s.Rejection(call.LinkDown, RetryLater)
@@ -105,7 +105,7 @@ func (s *Share) Bars(now unit.Mono, expires unit.Time, grows func() bool) *call.
 	return nil
 }
 
-// Horizon is the time by which whatever is admitted on a share that is checked in must expire.
+// Horizon is the time by which whatever is admitted on a share that is spendable must expire.
 func (s *Share) Horizon() unit.Time { return s.account.horizon }
 
 // KeptBy reports whether a steward keeps the share's books.

@@ -12,7 +12,8 @@ func (q *Accounts) name(a *account) string { return q.plan.Stewards[a.Group.Stew
 
 // Describe adds the accounts to a view.
 func (q *Accounts) Describe(v *view.Edge) {
-	v.AdmitsInPart = q.admitsInPart() && v.Obstacle != view.Ended
+	v.SpendsUntil = q.spendsUntil()
+	v.AdmitsInPart = (q.admitsInPart() || v.SpendsUntil != 0 && (q.registered || v.Stage == view.Alone)) && v.Obstacle != view.Ended
 	v.Moved, v.Refills, v.Fences, v.FencesUnheard = q.moved, q.refills, q.describeFences(), q.FencesUnheard()
 	v.Paths = len(q.plan.Nodes[q.self].Paths)
 	overdrawn, fenced := q.blocked()
@@ -28,7 +29,7 @@ func (q *Accounts) Describe(v *view.Edge) {
 		}
 		v.EndingFences = v.EndingFences || q.ending(a) != nil
 		shown := view.Account{
-			Steward: a.Group.Steward, Leader: a.Leader, CheckedIn: a.checkedIn, CutOff: a.end.Silent(q.clock.Mono()),
+			Steward: a.Group.Steward, Leader: a.Leader, CheckedIn: a.checkedIn, Leased: !a.checkedIn && a.lease.lasts(), CutOff: a.end.Silent(q.clock.Mono()),
 			Epoch: a.epoch, Horizon: a.horizon, Soon: a.soon.at, Fenced: len(a.fences.list) > 0,
 		}
 		for _, s := range a.shares {

@@ -19,12 +19,14 @@ type Account struct {
 // Accounts has the latest value of each part.
 type Accounts map[disk.LogID][]byte
 
-// Take replaces a part.
-func (all *Accounts) Take(a Account) {
+// Take replaces a part, and reports whether that changes it.
+func (all *Accounts) Take(a Account) (news bool) {
 	if *all == nil {
 		*all = Accounts{}
 	}
-	(*all)[disk.LogID{Kind: a.Kind, N: a.N}] = a.Value
+	key := disk.LogID{Kind: a.Kind, N: a.N}
+	news, (*all)[key] = !slices.Equal((*all)[key], a.Value), a.Value
+	return news
 }
 
 func (c *Encoder) accounts(all Accounts) {

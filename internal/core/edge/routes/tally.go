@@ -109,11 +109,11 @@ func (rt *Router) Uses(cursor int) view.Uses {
 	return page
 }
 
-// CountUnconfirmed counts the reservations that cross a share which is not checked in, or wait for the quota of one.
+// CountUnconfirmed counts the reservations that cross a share which is not spendable, or wait for the quota of one.
 func (rt *Router) CountUnconfirmed() (count int) {
 	for r := range rt.Routes.all {
 		switch {
-		case slices.ContainsFunc(r.Shares, func(s *quota.Share) bool { return !s.CheckedIn() || !rt.Quota.Fits(s) }):
+		case slices.ContainsFunc(r.Shares, func(s *quota.Share) bool { return !s.Spendable() || !rt.Quota.Fits(s) }):
 			count += r.live
 		case slices.ContainsFunc(r.Shares, (*quota.Share).Scarce):
 			count += r.live - r.Span.InPart
@@ -125,7 +125,7 @@ func (rt *Router) CountUnconfirmed() (count int) {
 // Uncovered returns a link on which the edge is not known to be charged for an entry until it expires, or nil.
 func (r *Route) Uncovered(entry *book.Entry, overdraws func(*quota.Share) bool) *quota.Share {
 	for _, s := range r.Shares {
-		if !s.CheckedIn() || entry.Expires > s.Horizon() || overdraws(s) {
+		if !s.Spendable() || entry.Expires > s.Horizon() || overdraws(s) {
 			return s
 		}
 	}

@@ -96,6 +96,8 @@ func (d *Disk) judge(own *record.State, trusted bool) Verdict {
 		return Verdict{view.Broke, d.refutation().Why}
 	case d.Salvaged:
 		return Verdict{view.Broke, "a part of the disk's log is unreadable"}
+	case own.Lineage.Alone() > 0 && !trusted:
+		return lostPower
 	case own.Closed:
 		return Verdict{view.ClosedLog, "the last run stopped cleanly"}
 	case d.Contested:

@@ -6,7 +6,8 @@
 //	   v                                        v                                                  v
 //	same run                                continue                    continue if it is closed, or else break
 //
-// Until the outcome the edge answers nothing, and its log gains no position. See journal/continue-or-break.md.
+// Until the outcome the edge decides nothing, and its log gains no position. See journal/continue-or-break.md.
+// The exception is a trusted disk, which may go on alone: see alone.go.
 package start
 
 import (
@@ -69,6 +70,10 @@ type Outcome struct {
 	UndatedRun   bool      // A run has broken whose log does not say when it began.
 	KeptReleases bool      // It is a break, but the log has every Release of the last minute.
 	Standings    []Standing
+
+	KeepsAccounts bool            // The run may spend the quota in the log, within its leases.
+	Accounts      record.Accounts // The last run has left these.
+	AloneAt       unit.Mono       // Such a run answers from then on, even if its home has not checked it in.
 }
 
 // Standing is the last word of one steward.
@@ -86,6 +91,7 @@ const (
 	reading
 	saving
 	done
+	overruled // The edge has gone on alone, and its log has failed the verdict.
 	superseded
 )
 
@@ -96,10 +102,12 @@ type Machine struct {
 	run   wire.Run
 
 	witnesses
-	wentBack bool // The node has been told so.
-	chosen   backup.Copy
-	job      work.Job // It saves the chosen log.
-	out      Outcome
+	wentBack  bool      // A witness has heard past the disk.
+	alone     bool      // The edge has gone on without a verdict.
+	aloneFrom unit.Time // If the disk's last runs went on alone, they took its log as it was then.
+	chosen    backup.Copy
+	job       work.Job // It saves the chosen log.
+	out       Outcome
 }
 
 // New begins a start. One that resumes a run has its outcome at once.
@@ -111,6 +119,10 @@ func New(c Config) *Machine {
 	m := &Machine{c: c, run: wire.Run{ID: unit.RunID(c.Rand.Uint64() | 1)}, out: Outcome{Log: c.Own, From: own.Lineage.Head()}}
 	m.witnesses = witnesses{waitUntil: c.Clock.Mono().Add(witnessWait), self: c.Self, env: c.Env, own: own, marked: c.Disk.Last.Mark, seen: max(m.out.From.Number, c.Disk.Last.Mark.Number)}
 	m.SetPlan(c.Plan)
+	m.out.AloneAt = m.waitUntil
+	if own.Lineage.Alone() > 0 {
+		m.aloneFrom = own.TakenAt
+	}
 	awaitsNumber := m.home != nil && m.out.From.Number == 0
 	if c.Disk.resumes(own) && !awaitsNumber {
 		own.Backups = own.Backups.WithPrivateSecret(c.Disk.Secret)
@@ -124,14 +136,14 @@ func New(c Config) *Machine {
 }
 
 // Outcome returns the outcome, once there is one.
-func (m *Machine) Outcome() (_ *Outcome, ok bool) { return &m.out, m.phase == done }
+func (m *Machine) Outcome() (_ *Outcome, ok bool) { return &m.out, m.phase == done || m.alone }
 
 // Superseded reports whether a later start has taken a number.
 func (m *Machine) Superseded() bool { return m.phase == superseded }
 
 // Attest takes an operator's word that the disk is bound, and reports whether that came before the verdict.
 func (m *Machine) Attest() bool {
-	if m.phase >= saving {
+	if m.phase >= saving || m.alone {
 		return false
 	}
 	m.c.Disk.attested, m.phase = true, min(m.phase, judging)
@@ -174,6 +186,10 @@ func (m *Machine) Receive(from unit.NodeID, message wire.Message) {
 	}
 	if own := m.own.Lineage; m.phase < saving && !m.wentBack && !m.c.Disk.Salvaged && len(own) > 0 && m.contradict(own) {
 		m.wentBack = true
+		if m.alone { // The run has the log, and must end before anything else is written to it.
+			m.phase = overruled
+			return
+		}
 		m.c.WentBack(Contradicted)
 		m.refute(Contradicted)
 	}
@@ -211,6 +227,13 @@ func (m *Machine) Flush() unit.Mono {
 	if m.phase >= saving {
 		return unit.Never
 	}
+	if now >= m.aloneAt() {
+		m.out.AloneAt = now
+		m.goAlone()
+	}
+	if m.alone {
+		m.c.Clock.Reckon(m.plan.Lease)
+	}
 	return m.ask(m.run.ID)
 }
 
@@ -242,16 +265,25 @@ func (m *Machine) number() phase {
 
 func (m *Machine) judge() phase {
 	own, d := m.c.Own.State, &m.c.Disk
-	trusted := Distrust(m.plan, m.self) == "" && (m.register == nil || !m.register.DistrustedIn.After(m.plan.Rank()))
-	m.out.Log, m.out.Verdict = m.c.Own, m.crossExamine(d.judge(own, trusted), own)
+	m.out.Log, m.out.Verdict = m.c.Own, m.crossExamine(d.judge(own, m.trusted()), own)
 	switch {
+	case m.out.Kind == view.Broke && m.alone:
+		return overruled
 	case m.out.Kind == view.Broke:
 		m.chosen = backup.Copy{}
 		return choosing
 	case !m.heardEnough(), !m.c.Clock.Trusted(), m.AwaitsBinding() && m.now < m.waitUntil:
 		return judging
+	case m.alone:
+		return m.pass()
 	}
+	m.out.KeepsAccounts = m.keepsAccounts()
 	return m.conclude(true)
+}
+
+// trusted reports whether the latest plan that is known of trusts the disk.
+func (m *Machine) trusted() bool {
+	return Distrust(m.plan, m.self) == "" && (m.register == nil || !m.register.DistrustedIn.After(m.plan.Rank()))
 }
 
 // crossExamine lets the witnesses overturn a verdict in a log's favour.
@@ -270,7 +302,7 @@ func (m *Machine) crossExamine(v Verdict, log *record.State) Verdict {
 func (m *Machine) choose() phase {
 	best, final := backup.Copy{}, true
 	if m.search != nil {
-		best, final = m.search.Choose(m.c.Own.State.Lineage.Head())
+		best, final = m.search.Choose(m.c.Own.State.Lineage.Numbered())
 	}
 	switch {
 	case best.Frames == nil:
@@ -330,8 +362,9 @@ func (m *Machine) conclude(isOwn bool) phase {
 		m.c.Clock.TakeLog(m.out.Log.TimeAccount(), false)
 	}
 	m.out.From = log.Lineage.Head()
+	m.out.Accounts, m.out.Log.Accounts = m.out.Log.Accounts, nil
 	m.out.Rewritten = !isOwn || len(log.Lineage) == 0 || m.c.Disk.Littered || m.c.Disk.Salvaged
-	m.out.KeptReleases = isOwn && m.keptReleases()
+	m.out.KeptReleases = isOwn && m.aloneFrom == 0 && m.keptReleases()
 
 	m.noteVerdict()
 
@@ -343,7 +376,8 @@ func (m *Machine) conclude(isOwn bool) phase {
 		head.Incarnation = unit.FirstIncarnation(m.c.Rand.Uint64())
 		m.out.Log.History.Found(m.c.Rand.Uint64(), m.firstSequence())
 	}
-	log.Lineage, log.Closed, log.TakenAt, log.Backups = log.Lineage.Begin(head), false, reaches, m.backups()
+	m.dateTaking(log, reaches)
+	log.Lineage, log.Closed, log.Backups = log.Lineage.Begin(head), false, m.backups()
 	log.Trusted, log.BeganAt = Distrust(m.plan, m.self) == "", m.c.Clock.Now()
 	log.Weighed = m.c.Disk.Finding
 	if own.Plan.After(log.Plan) {
@@ -361,6 +395,14 @@ func (m *Machine) conclude(isOwn bool) phase {
 	return saving
 }
 
+// dateTaking notes the time that a log has reached, before a run begins from it. Runs that went on alone have had no witness,
+// so what may yet be found missing is as old as the log that the first of them took.
+func (m *Machine) dateTaking(log *record.State, reaches unit.Time) {
+	if log.Lineage.Alone() == 0 || m.out.Kind == view.Broke {
+		log.TakenAt = reaches
+	}
+}
+
 // firstSequence keeps an edge's events apart from those of a retired edge that had its id.
 func (m *Machine) firstSequence() uint64 {
 	if m.plan.ReusesID(m.self) {
@@ -376,7 +418,10 @@ const leastIncarnation = time.Second / 2
 func (m *Machine) beginIncarnation() unit.IncarnationID {
 	log, c, refuted := m.out.Log.State, m.c.Clock, m.c.Disk.refutation()
 	gap := lineage.Gap{Taken: m.out.From.Incarnation, From: m.out.Log.Watermark, To: c.Now().Add(c.Lag() + clock.MaxLead)}
-	if refuted.Late {
+	switch {
+	case m.aloneFrom != 0: // Whichever log is taken, another may have been written beside it since.
+		gap.From, m.out.UndatedRun = min(gap.From, m.aloneFrom), true
+	case refuted.Late:
 		gap.From, gap.Rejoined = log.TakenAt, log.BeganAt
 		m.out.UndatedRun = log.BeganAt == 0
 	}

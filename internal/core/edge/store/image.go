@@ -170,7 +170,7 @@ func (m *Image) Note(tag byte, body []byte) error {
 	case record.NoteWitness:
 		return decoding(body, func(w record.Witness) { m.State.Witnessed.Take(w) })
 	case record.NoteAccount:
-		return decoding(body, m.Accounts.Take)
+		return decoding(body, func(a record.Account) { m.Accounts.Take(a) })
 	case record.NoteBurials:
 		return decoding(body, func(b record.Burials) { *m.Burials.of(b.Tenant, b.Until, m.Watermark) = b })
 	case record.NoteOverflow:

@@ -107,8 +107,9 @@ func (rec *Store) logAccounts() {
 		rec.Accounts = nil
 	}
 	for _, a := range rec.ChangedAccounts() {
-		rec.Accounts.Take(a)
-		rec.enc.Note(record.NoteAccount, &a)
+		if news := rec.Accounts.Take(a); news {
+			rec.enc.Note(record.NoteAccount, &a)
+		}
 	}
 }
 

@@ -135,7 +135,7 @@ func (c *Checker) readSlack(p *process) {
 	}
 	for i := range p.view.Accounts {
 		account := &p.view.Accounts[i]
-		if !account.CheckedIn {
+		if !account.CheckedIn && !account.Leased {
 			continue
 		}
 		for _, share := range account.Links {

@@ -105,7 +105,7 @@ func (c *Checker) shortOf(n *need, accounts []view.Account) string {
 		switch {
 		case at < 0:
 			continue
-		case !a.CheckedIn:
+		case !a.CheckedIn && !a.Leased:
 			return "it has not checked in"
 		case n.expires > a.Horizon:
 			return fmt.Sprintf("that expires %v after the horizon", n.expires.Sub(a.Horizon))

@@ -55,6 +55,9 @@ func (c *Checker) followRun(p *process) {
 		}
 	}
 	p.run, e.newest = now.Run, max(e.newest, now.Number)
+	if p.view.Stage == view.Alone && p.view.Run == 0 { // Its verdict is still to come.
+		return
+	}
 	if had := c.excuses[p.machine]; had != nil && e.runs[now.Run].serial >= had.runs && p.view.Saved.Pos > p.view.From.Pos && now.Number == e.newest {
 		delete(c.excuses, p.machine)
 	}
@@ -118,9 +121,12 @@ func (c *Checker) checkFence(s unit.StewardID, e *edge) {
 	}
 }
 
-// checkRegistered fails an answer from a run that its home has never checked in.
+// checkRegistered fails an answer from a run that its home has never checked in, unless that continues the log of a trusted disk.
 func (c *Checker) checkRegistered(o *op) {
 	p := o.process
+	if o.plan.LeaseOf(o.edge.id) > 0 && !p.broke() && p.view.Verdict != view.ClosedLog {
+		return
+	}
 	if _, has := o.plan.Home(o.edge.id); has && !o.edge.registered[p.view.Written.Run] && !o.edge.registered[o.after.Run] {
 		c.Fail(Unregistered, "%v answers request %d before its home has checked it in", p.machine, o.ticket)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/core/disk"
 	"headroom/internal/core/node"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -55,7 +56,7 @@ func (p *player) endFences(edges []unit.NodeID) bool {
 				names = append(names, f.Name)
 			}
 			p.PermitFenceEnd(id, names)
-			m.Do(func() { _ = n.EndFences(state.Saved.Incarnation, names) }) // it is tried again
+			m.Do(func() { _ = n.EndFences(state.Saved.Incarnation, names, disk.NeverAgain) }) // it is tried again
 		}
 	}
 	return done

@@ -43,8 +43,15 @@ func memberWaits(m *world.Machine) bool {
 
 func attest(m *world.Machine, order *v1.AttestRequest) {
 	if order != nil && !NodeOn(m).Plan().Retired(m.ID) { // The service refuses to name a retired node.
-		service, ctx := serviceOn(m)
-		_, err := service.Attest(ctx, order)
-		invariant.Check(err == nil, "a node takes an admin's word")
+		order.NeverAgain = true // The word on a copy has always been that its original does not run again.
+		invariant.Check(Attest(m, order) == nil, "a node takes an admin's word")
 	}
+}
+
+// Attest hands an order to a machine's service, for that node.
+func Attest(m *world.Machine, order *v1.AttestRequest) error {
+	service, ctx := serviceOn(m)
+	order.Edge = NodeOn(m).Plan().Nodes[m.ID].Name
+	_, err := service.Attest(ctx, order)
+	return err
 }

@@ -7,6 +7,7 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/check"
@@ -182,7 +183,7 @@ func TestAStewardThatIsRefoundedOnAnEdgeInDoubtServesAReplacedOne(t *testing.T) 
 		for id := range unit.StewardID(len(s.Plan().Stewards)) {
 			freed := false
 			s.within(time.Minute, "the rival's quota is freed", func() bool {
-				s.Machines[holder].Do(func() { freed = freed || s.Node(holder).Forfeit(id, rival, 0) == nil })
+				s.Machines[holder].Do(func() { freed = freed || s.Node(holder).Forfeit(id, rival, 0, disk.NeverAgain) == nil })
 				return freed
 			})
 		}

@@ -1,6 +1,8 @@
 package rig
 
 import (
+	"slices"
+
 	"headroom/internal/core/disk"
 	"headroom/internal/core/node"
 	"headroom/internal/core/plan"
@@ -24,7 +26,7 @@ func trusts(p *plan.Plan, m *world.Machine) bool {
 // watchStop notes whether a machine's log is closed. A process with no verdict leaves it as it was.
 func (c *Cluster) watchStop(m *world.Machine) {
 	if c.Check.View(m).Verdict != view.Undecided {
-		c.closed[m] = m.Stopping() && NodeOn(m).Stopped() && m.Disk.Unsynced(EdgeLog) == 0 && !m.Holding()
+		c.closed[m] = m.Stopping() && NodeOn(m).Stopped() && !NodeOn(m).LeavesLogOpen() && m.Disk.Unsynced(EdgeLog) == 0 && !m.Holding()
 	}
 }
 
@@ -94,6 +96,15 @@ func (c *Cluster) PowerOffOriginals(id unit.NodeID) {
 	for _, m := range c.Originals {
 		if m.ID == id {
 			m.PowerOff()
+		}
+	}
+}
+
+// scrapOriginals sees to it that none of those machines starts again.
+func (c *Cluster) scrapOriginals(id unit.NodeID) {
+	for _, m := range c.Originals {
+		if m.ID == id && !slices.Contains(c.scrapped, m) {
+			c.scrapped = append(c.scrapped, m)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"headroom/internal/config/placement"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
@@ -37,7 +38,7 @@ func (e *estranged) forfeitUnknown() {
 	id, leader := e.Plan().Links[core].Steward, e.leaderOf(core)
 	e.Check.Forfeited(e.id)
 	e.within(time.Minute, "its fence is ended", func() bool {
-		e.Machines[leader].Do(func() { _ = e.Node(leader).Forfeit(id, e.id, 0) }) // It is refused until the edge counts as silent.
+		e.Machines[leader].Do(func() { _ = e.Node(leader).Forfeit(id, e.id, 0, disk.NeverAgain) }) // It is refused until the edge counts as silent.
 		e.Run(time.Second)
 		return !slices.Contains(e.Check.Ledger(id).Awaited, e.id)
 	})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"headroom/internal/config/placement"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -76,7 +77,7 @@ func TestAnEdgesKeyEndsNotEvenItsOwnFence(t *testing.T) {
 		s.Machines[stolen].Do(s.Node(stolen).DeclarePutBack)
 		s.within(5*time.Second, "the edge is fenced", func() bool { return s.ShowsFence(stolen) })
 		s.Machines[stolen].Do(func() {
-			if n := s.Node(stolen); n.EndFences(n.Edge().Saved.Incarnation, nil) != nil {
+			if n := s.Node(stolen); n.EndFences(n.Edge().Saved.Incarnation, nil, disk.NeverAgain) != nil {
 				s.fatalf("the edge does not take the order")
 			}
 		})

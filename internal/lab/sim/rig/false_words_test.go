@@ -7,6 +7,7 @@ import (
 
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -35,7 +36,7 @@ func TestKnownIssueEndingTheFenceOfAnEdgeThatIsOnlyCutOffFreesWhatItUses(t *test
 			leader, v, _ := s.Leader(plan.Arbiter)
 			epoch := v.Edges[slices.IndexFunc(v.Edges, func(e view.Standing) bool { return e.Node == holder })].Epoch
 			s.Machines[leader].Do(func() {
-				if err := s.Node(leader).Forfeit(plan.Arbiter, holder, epoch); err != nil {
+				if err := s.Node(leader).Forfeit(plan.Arbiter, holder, epoch, disk.NeverAgain); err != nil {
 					s.fatalf("%v", err)
 				}
 			})

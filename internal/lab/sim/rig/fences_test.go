@@ -8,6 +8,7 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -496,7 +497,7 @@ func TestAnOrderToEndAFenceLapsesWithTheStartThatWasShown(t *testing.T) {
 
 // endLatestFence gives the order that names no fence, for an incarnation that an operator was shown.
 func (s *stage) endLatestFence(edge unit.NodeID, shown unit.IncarnationID) (err error) {
-	s.Machines[edge].Do(func() { err = s.Node(edge).EndFences(shown, nil) })
+	s.Machines[edge].Do(func() { err = s.Node(edge).EndFences(shown, nil, disk.NeverAgain) })
 	s.Run(2 * time.Second)
 	return err
 }

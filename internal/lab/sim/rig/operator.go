@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/world"
@@ -48,9 +49,9 @@ func (c *Cluster) ShowsFence(id unit.NodeID) bool {
 	return edge.GetReady() && len(edge.Fences) > 0
 }
 
-// EndFences is EndChosenFences for every fence that the edge has.
+// EndFences is EndChosenFences for every fence that the edge has, with --never-again.
 func (c *Cluster) EndFences(id unit.NodeID, then func(error)) {
-	c.EndChosenFences(id, operator.FenceChoice{Every: true}, then)
+	c.EndChosenFences(id, operator.FenceChoice{Every: true, NeverAgain: true}, then)
 }
 
 // EndChosenFences does as an operator who attests truthfully to what 'fence end' asks. The edge's old machines lose power,
@@ -71,7 +72,9 @@ func (c *Cluster) EndChosenFences(id unit.NodeID, choice operator.FenceChoice, t
 			then(errors.New("the edge has moved"))
 			return
 		}
-		c.PowerOffOriginals(id)
+		if c.PowerOffOriginals(id); choice.NeverAgain {
+			c.scrapOriginals(id)
+		}
 		c.PermitFenceEnd(id, incarnations(order.Fences))
 		err := GiveOrder(m, order)
 		if c.Logf("an operator ends the fences %v of %v's %d: %v", order.Fences, m, len(shown.Fences), err); err == nil {
@@ -119,8 +122,11 @@ func (c *Cluster) Order(next *plan.Plan, nodes []unit.NodeID) (reached int) {
 	return reached
 }
 
-// Forfeit has every steward's leader free the quota of an edge, for as long as all its machines are dark.
-func (c *Cluster) Forfeit(id unit.NodeID, done func()) {
+// Forfeit is ForfeitDisks with no wait for a lease. A story that starts the edge again must let it reach its home.
+func (c *Cluster) Forfeit(id unit.NodeID, done func()) { c.ForfeitDisks(id, disk.NeverAgain, done) }
+
+// ForfeitDisks has every steward's leader free the quota of an edge, for as long as all its machines are dark.
+func (c *Cluster) ForfeitDisks(id unit.NodeID, old disk.Fate, done func()) {
 	c.PowerOffOriginals(id)
 	dead := c.Machines[id]
 	for s := range unit.StewardID(len(c.Plan().Stewards)) {
@@ -131,7 +137,7 @@ func (c *Cluster) Forfeit(id unit.NodeID, done func()) {
 			}
 			m := c.Machines[leader]
 			m.Do(func() {
-				if !dead.Booted() && !dead.Replaced() && NodeOn(m).Forfeit(s, id, standing.Epoch) == nil {
+				if !dead.Booted() && !dead.Replaced() && NodeOn(m).Forfeit(s, id, standing.Epoch, old) == nil {
 					c.Logf("an operator has s%d free the quota of n%d", s, id)
 					c.Check.Forfeited(id)
 					done()

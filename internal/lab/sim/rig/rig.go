@@ -5,6 +5,7 @@ package rig
 
 import (
 	"runtime/debug"
+	"slices"
 
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
@@ -38,6 +39,8 @@ type Cluster struct {
 	cuts     map[route]int
 	reroutes []*plan.Plan // The cluster has made these by itself, so nobody signs them.
 	waiting  map[call.Ticket]asked
+
+	scrapped []*world.Machine // An operator has said that they will never start again.
 }
 
 type route struct{ from, to unit.NodeID }
@@ -99,7 +102,7 @@ func (c *Cluster) Start(id unit.NodeID) { c.StartOn(c.Machines[id]) }
 
 // StartOn runs a process on a machine, unless it has one.
 func (c *Cluster) StartOn(m *world.Machine) {
-	if m.Up() {
+	if m.Up() || slices.Contains(c.scrapped, m) {
 		return
 	}
 	c.starting(m)

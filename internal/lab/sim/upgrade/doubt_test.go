@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/world"
 )
@@ -31,7 +32,7 @@ func TestARecoveryGoesOnAfterTheUpgrade(t *testing.T) {
 
 	for _, m := range c.Machines[1:] {
 		n := c.node(m.ID)
-		m.Do(func() { check(t, n.EndFences(n.Edge().Saved.Incarnation, nil)) })
+		m.Do(func() { check(t, n.EndFences(n.Edge().Saved.Incarnation, nil, disk.NeverAgain)) })
 	}
 	c.Run(5 * time.Second)
 	for _, m := range c.Machines {

@@ -1,0 +1,78 @@
+package verdict
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"headroom/verify/audit/history"
+)
+
+// Kinds of evidence about edges that go on alone.
+const (
+	AloneStarts      = "starts that had to go on alone"
+	UnmeasuredStarts = "starts that had to reject and release"
+)
+
+const (
+	// witnessWait is how long a trusted edge waits for other nodes after a reboot, and aloneLimit by when it must answer without them.
+	witnessWait = 2 * time.Second
+	aloneLimit  = 3 * time.Second
+)
+
+// mayGoOnAlone reports whether a fault has left an edge with the open log of a trusted disk.
+func (j *judge) mayGoOnAlone(f history.Fault, edge string) bool {
+	return f.Kind == history.Crash && !f.Stops() && j.edgeNamed(edge).TrustDisk
+}
+
+func (j *judge) edgeNamed(id string) history.Edge {
+	return j.Network.Edges[slices.IndexFunc(j.Network.Edges, func(e history.Edge) bool { return e.ID == id })]
+}
+
+// checkAlone judges a trusted edge from its start until its cut ends, if that is well within its lease and no other fault strikes it.
+func (j *judge) checkAlone(f, cut history.Fault, edge string) {
+	alone := span{f.Ending + aloneLimit, cut.Ending}
+	disturbed := slices.ContainsFunc(j.Faults, func(o history.Fault) bool {
+		return o.Start != f.Start && o.Start != cut.Start && o.Overlaps(cut.Start-recovery, cut.Ending) && (o.Hits(edge) || o.Kills())
+	})
+	if disturbed || len(cut.Edges) > 1 || alone.to-alone.from < time.Second || cut.Ending-cut.Start > j.Network.Lease/2 {
+		return
+	}
+	first := func(call history.Call, outcome history.Outcome) time.Duration {
+		for _, op := range j.byEdge[edge] {
+			if op.Sent > f.Ending && op.Call == call && op.Outcome == outcome && (call != history.Reserve || op.First) {
+				return op.Done - f.Ending
+			}
+		}
+		return j.Length
+	}
+	during := func(op *history.Op) bool { return op.Edge == edge && alone.has(op.Sent) && op.Done < alone.to }
+	j.within(SlowRestart, first(history.Release, history.Released), aloneLimit, fmt.Sprintf("%v: first release while cut off", f))
+	j.limitP99(fmt.Sprintf("%v: answers alone", f), during)
+	if !j.edgeNamed(edge).TrustRTC {
+		j.Evidence[UnmeasuredStarts]++
+		for _, op := range j.firsts(during) {
+			if op.Outcome != history.Rejected || op.Reason != history.CatchingUp {
+				j.violate(WrongAnswer, "%v: nothing has measured the downtime, but %s answers %v", f, edge, op)
+			}
+		}
+		return
+	}
+	j.Evidence[AloneStarts]++
+	j.within(SlowRestart, first(history.Reserve, history.Live), aloneLimit, fmt.Sprintf("%v: first admit while cut off", f))
+	j.within(SlowRestart, first(history.Extend, history.Live), aloneLimit, fmt.Sprintf("%v: first renewal while cut off", f))
+	var renewals int
+	for _, op := range j.byEdge[edge] {
+		if during(op) && op.Call == history.Extend && op.Outcome == history.Live {
+			renewals++
+		} else if during(op) && (op.Outcome == history.Uncertain || op.Reason == history.CatchingUp || op.Got.Unconfirmed || op.Call == history.Extend && op.Outcome == history.Rejected) {
+			j.violate(Refused, "%v: %s should have gone on alone, but answers %v", f, edge, op)
+		}
+	}
+	wide := func(op *history.Op) bool { return during(op) && op.Asked.Path == "wide" }
+	tries, admits := len(j.firsts(wide)), len(j.firsts(func(op *history.Op) bool { return wide(op) && op.Outcome == history.Live }))
+	j.figure("%v: alone, it renewed %d, and admitted %d of %d on a link with room", f, renewals, admits, tries)
+	if 2*admits < tries {
+		j.violate(StopsCutOff, "%v: alone, it admitted only %d of %d on a link with room", f, admits, tries)
+	}
+}
