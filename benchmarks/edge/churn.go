@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,9 +34,15 @@ const (
 	pairs    mix = "pairs"
 	renewals mix = "renewals"
 	hot      mix = "hot" // All callers of a client renew the same few reservations.
+
+	// These are pairs and renewals with an Ensure for each Reserve and each Extend.
+	ensuredPairs    mix = "ensures"
+	ensuredRenewals mix = "repeats"
 )
 
-var renewalsIn = map[mix]int{pairs: 0, renewals: 6, hot: 6}
+var renewalsIn = map[mix]int{pairs: 0, renewals: 6, hot: 6, ensuredPairs: 0, ensuredRenewals: 6}
+
+func (m mix) ensures() bool { return m == ensuredPairs || m == ensuredRenewals }
 
 const hotIDs = 4
 
@@ -59,7 +66,8 @@ type churning struct {
 	churn
 	from, until time.Time
 	answers     atomic.Int64
-	took        timings // Only a load that has a rate times its reserves and renewals.
+	wishes      sync.Map // It has the *v1.EnsureRequest of each id that Ensure holds.
+	took        timings  // Only a load that has a rate times its reserves and renewals.
 }
 
 func (c *churning) run(ctx context.Context, server contender) error {
@@ -157,9 +165,13 @@ func (c *churning) heat(s *sender) (renewed func(id string) string, end func()) 
 
 // renew asks for more than any session's first ttl, so that each renewal moves the expiry and must be saved.
 func (c *churning) renew(s *sender, id string, then func()) {
-	const ttl = 3 * time.Hour
-	asked := &v1.ExtendRequest{Id: id, Until: &v1.ExtendRequest_Ttl{Ttl: durationpb.New(ttl)}}
-	s.submit(&v1.Operation{Call: &v1.Operation_Extend{Extend: asked}}, func(r *v1.Result) bool {
+	ttl := 3 * time.Hour
+	op := &v1.Operation{Call: &v1.Operation_Extend{Extend: &v1.ExtendRequest{Id: id, Until: &v1.ExtendRequest_Ttl{Ttl: durationpb.New(ttl)}}}}
+	if held, ensured := c.wishes.Load(id); ensured {
+		wish := held.(*v1.EnsureRequest)
+		op.Call, ttl = &v1.Operation_Ensure{Ensure: wish}, wish.Ttl.AsDuration()
+	}
+	s.submit(op, func(r *v1.Result) bool {
 		got := r.GetAdmitted()
 		right := got.GetId() == id && len(got.Links) == hops && (time.Until(got.ExpiresAt.AsTime())-ttl).Abs() < time.Minute
 		if right {
@@ -175,6 +187,11 @@ func (c *churning) reserve(s *sender, from sessions, then func(id string, hold t
 	op := reserve(fmt.Sprintf("%018x%018x", from.random.Uint64(), from.random.Uint64()), int(session.Path), session.TTL)
 	asked := op.GetReserve()
 	asked.Kbps = uint32(session.Rate)
+	if c.mix.ensures() {
+		wish := &v1.EnsureRequest{Id: asked.Id, Sequence: uint64(time.Now().UnixMilli()), Path: asked.Path, Kbps: asked.Kbps, Ttl: asked.Ttl, Wait: asked.Wait}
+		op.Call = &v1.Operation_Ensure{Ensure: wish}
+		c.wishes.Store(wish.Id, wish)
+	}
 	s.submit(op, func(r *v1.Result) bool {
 		got := r.GetAdmitted()
 		right := got.GetId() == asked.Id && got.Path == asked.Path && got.Kbps == asked.Kbps && len(got.Links) == hops &&
@@ -188,7 +205,11 @@ func (c *churning) reserve(s *sender, from sessions, then func(id string, hold t
 }
 
 func (c *churning) release(s *sender, id string, then func()) {
-	s.submit(&v1.Operation{Call: &v1.Operation_Release{Release: &v1.ReleaseRequest{Id: id}}}, func(r *v1.Result) bool {
+	asked := &v1.ReleaseRequest{Id: id}
+	if held, ensured := c.wishes.LoadAndDelete(id); ensured {
+		asked.Sequence = held.(*v1.EnsureRequest).Sequence
+	}
+	s.submit(&v1.Operation{Call: &v1.Operation_Release{Release: asked}}, func(r *v1.Result) bool {
 		_, right := r.GetResult().(*v1.Result_Released)
 		if right {
 			c.count()

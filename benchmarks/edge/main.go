@@ -95,7 +95,7 @@ func main() {
 	flag.StringVar(&o.binary, "binary", "", "the headroom program; beside and crowds take a list")
 	flag.StringVar(&o.floor, "floor", "", "beside: the program built from benchmarks/cpufloor")
 	flag.BoolVar(&o.plain, "plain", false, "beside: use neither TLS nor tokens")
-	flag.StringVar(&o.mixes, "mixes", string(pairs), "beside: a list of pairs, renewals (six between a reserve and its release) and hot (the same, on a few ids)")
+	flag.StringVar(&o.mixes, "mixes", string(pairs), "beside: a list of pairs, renewals (six between a reserve and its release) and hot (the same, on a few ids); ensures and repeats are the first two with Ensure")
 	flag.StringVar(&o.dir, "dir", os.TempDir(), "where the data goes; it must be a real disk")
 	flag.BoolVar(&o.trust, "trust", false, "set trust_disk for every edge")
 	flag.BoolVar(&o.noTenants, "no-tenants", false, "tenants: give both callers tokens of the default tenant, as a release without tenants needs")

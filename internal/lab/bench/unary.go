@@ -72,7 +72,7 @@ func (c *unaryConn) next() (w waitingCall, more bool) {
 	return w, more
 }
 
-// decision is the response to a Reserve, an Extend or a Modify.
+// decision is the response to a Reserve, an Ensure, an Extend or a Modify.
 type decision interface {
 	GetAdmitted() *v1.Reservation
 	GetRejected() *v1.Rejection
@@ -110,6 +110,8 @@ func (e *endpoint) callGRPC(ctx context.Context, op *v1.Operation) (proto.Messag
 		return e.dates.Reserve(op.GetReserve(), time.Now(), func(r *v1.ReserveRequest) (*v1.ReserveResponse, error) {
 			return e.client.Admission.Reserve(ctx, r)
 		})
+	case op.GetEnsure() != nil:
+		return e.client.Admission.Ensure(ctx, op.GetEnsure())
 	case op.GetExtend() != nil:
 		return e.client.Admission.Extend(ctx, op.GetExtend())
 	case op.GetModify() != nil:
@@ -128,6 +130,8 @@ func (e *endpoint) callJSON(ctx context.Context, op *v1.Operation) (proto.Messag
 			_, err := e.post(ctx, v1.AdmissionService_Reserve_FullMethodName, r, answer)
 			return answer, err
 		})
+	case op.GetEnsure() != nil:
+		return e.post(ctx, v1.AdmissionService_Ensure_FullMethodName, op.GetEnsure(), new(v1.EnsureResponse))
 	case op.GetExtend() != nil:
 		return e.post(ctx, v1.AdmissionService_Extend_FullMethodName, op.GetExtend(), new(v1.ExtendResponse))
 	case op.GetModify() != nil:
