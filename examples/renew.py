@@ -1,19 +1,24 @@
 #!/usr/bin/env python3
-"""Holds one reservation for a while, by renewing it, and then releases it."""
+"""Acts as a set-top box: watches each channel for a while, and then switches off. Its only calls are Ensure and Release."""
 import argparse, contextlib, datetime, http.client, ipaddress, json, queue, ssl, sys, threading, time, urllib.error, urllib.parse, urllib.request
+from collections.abc import Iterator
+from typing import Any
+
+Answer = dict[str, Any]
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("edge", help="the edge's URL, such as http://127.0.0.1:7101")
 parser.add_argument("id")
 parser.add_argument("path")
+parser.add_argument("--channels", nargs="+", default=[""], help="the groups to watch in turn")
 parser.add_argument("--kbps", type=int, default=8000)
 parser.add_argument("--ttl", type=int, default=90, help="in seconds")
-parser.add_argument("--seconds", type=float, default=300, help="how long to hold it")
+parser.add_argument("--seconds", type=float, default=300, help="how long to watch each channel")
 parser.add_argument("--credential", help="a client.json, for an edge that is not on loopback")
 args = parser.parse_args()
 
 
-def is_loopback(host):
+def is_loopback(host: str) -> bool:
     try:
         return host == "localhost" or ipaddress.ip_address(host).is_loopback
     except ValueError:
@@ -23,7 +28,7 @@ def is_loopback(host):
 class NoRedirects(urllib.request.HTTPRedirectHandler):
     """The usual handler would take the token along to any address."""
 
-    def redirect_request(self, *_):
+    def redirect_request(self, *_: object) -> None:
         return None
 
 
@@ -40,7 +45,7 @@ if args.credential:
 edge = urllib.request.build_opener(urllib.request.ProxyHandler({}), NoRedirects, urllib.request.HTTPSHandler(context=tls))
 
 
-def now():
+def now() -> float:
     """Returns seconds on a clock that nothing slews, and that goes on while this machine is suspended, as the edge's does."""
     if sys.platform == "linux":
         raw, awake, always = map(time.clock_gettime, (time.CLOCK_MONOTONIC_RAW, time.CLOCK_MONOTONIC, time.CLOCK_BOOTTIME))
@@ -48,20 +53,14 @@ def now():
     return time.clock_gettime(time.CLOCK_MONOTONIC_RAW) if sys.platform == "darwin" else time.monotonic()
 
 
-def slices_until(end):
+def slices_until(end: float) -> Iterator[float]:
     """Yields short waits until the end, since a long one would not count a suspension."""
     while (left := end - now()) > 0:
         yield min(left, 0.1)
 
 
-def sleep_until(end):
-    for wait in slices_until(end):
-        time.sleep(wait)
-
-
-def post(method, fields):
-    url = f"{args.edge}/headroom.v1.AdmissionService/{method}"
-    request = urllib.request.Request(url, json.dumps({"id": args.id, **fields}).encode(), headers)
+def post(method: str, fields: Answer) -> Answer:
+    request = urllib.request.Request(f"{args.edge}/headroom.v1.AdmissionService/{method}", json.dumps(fields).encode(), headers)
     try:
         try:
             return json.load(edge.open(request, timeout=timeout))
@@ -71,9 +70,9 @@ def post(method, fields):
         return {"code": "unavailable", "message": str(error)}
 
 
-def call(method, by=float("inf"), **fields):
-    """Returns the answer, in which an error is a "code", no later than by. Every call here is safe to repeat."""
-    answers = queue.Queue()  # A socket's time-out bounds each read, and not the whole call.
+def call(method: str, fields: Answer, by: float = float("inf")) -> Answer:
+    """Returns the answer, in which an error is a "code", no later than by."""
+    answers: queue.Queue[Answer] = queue.Queue()  # A socket's time-out bounds each read, and not the whole call.
     threading.Thread(target=lambda: answers.put(post(method, fields)), daemon=True).start()
     for wait in slices_until(min(now() + timeout, by)):
         with contextlib.suppress(queue.Empty):
@@ -81,71 +80,57 @@ def call(method, by=float("inf"), **fields):
     return {"code": "deadline_exceeded"}
 
 
-def seconds(stated):
-    """Reads a time. It is by the edge's clock, so it is never compared with this machine's."""
-    whole, _, fraction = stated.rstrip("Z").partition(".")
-    return datetime.datetime.fromisoformat(whole + "+00:00").timestamp() + float("0." + fraction)
+class Box:
+    """Its traffic may flow only while now() is before until."""
 
+    sequence, channel, until, expiry = 0, "", 0.0, 0.0
 
-def terms(reservation):
-    """Returns what asks again for a reservation as it was last seen. An operator may have changed it."""
-    route = ["path", "pathLinks"] if reservation.get("path") else ["links", "linksKey"]
-    reservation = {**reservation, "pathLinks": reservation.get("links")}
-    return {field: reservation[field] for field in route + ["kbps", "group", "class", "owner"] if reservation.get(field)}
+    def tune(self, channel: str) -> Answer:
+        """Stop the old stream first, since the edge may give its room to the new one."""
+        self.sequence, self.channel, self.until = max(self.sequence + 1, time.time_ns() // 1_000_000), channel, 0
+        return self.ensure()
 
-
-class Holder:
-    """Every ttl counts from before its request is sent, so that this clock runs out before the edge's does."""
-    own, until = None, 0
-
-    def reserve(self, **more):
+    def ensure(self, by: float = float("inf")) -> Answer:
         sent = now()
-        answer = call("Reserve", ttl=f"{args.ttl}s", wait="0.2s", **more)
-        if (told := answer.get("rejected", {}).get("edgeTime")) and "madeAt" not in more:  # The edge has just lost its disk.
-            made = datetime.datetime.fromtimestamp(seconds(told) - (now() - sent), datetime.timezone.utc)
-            return self.reserve(madeAt=made.isoformat(), **more)
-        if "admitted" in answer:  # If the id was live already, Reserve has not renewed it.
-            self.own, self.until = answer["admitted"], sent + float(answer["expiresIn"].rstrip("s"))
+        wish = {"id": args.id, "sequence": str(self.sequence), "path": args.path, "kbps": args.kbps, "group": self.channel, "ttl": f"{args.ttl}s", "wait": "0.2s"}
+        answer = call("Ensure", wish, by)
+        held = answer.get("admitted") or answer.get("standing")
+        if held and not answer.get("outdated") and (held["path"], held["group"]) == (args.path, self.channel) and held["kbps"] >= args.kbps:
+            # An edge that was frozen grants less than it thinks. Two clocks may also drift apart by a thousandth.
+            expiry = datetime.datetime.fromisoformat(held["expiresAt"]).timestamp()
+            most = self.until + (expiry - self.expiry) * 1.001 if self.until and expiry >= self.expiry else float("inf")
+            self.until, self.expiry = min(sent + float(answer["expiresIn"].rstrip("s")), most), expiry
+        elif held or answer.get("outdated") or answer.get("code") in ("already_exists", "failed_precondition"):
+            self.until = 0  # Somebody else has changed or ended it, or the edge has lost a change with its disk.
         return answer
 
-    def renew(self):
-        # The revision keeps these calls from another reservation that has come to have the id.
-        sent, mine = now(), {"revision": self.own["revision"], "by": self.until}
-        answer = call("Extend", ttl=f"{args.ttl}s", **mine)
-        if answer.get("code") == "data_loss":  # The edge has lost its disk.
-            answer = self.reserve(**terms(self.own), **mine)
-            if answer.get("code") in ("data_loss", "not_found", "already_exists", "invalid_argument", "permission_denied"):
-                self.until = 0
-        elif answer.get("code") == "not_found":
-            self.until = 0
-        elif "admitted" in answer:
-            # An edge that was frozen grants less than the ttl. Two clocks may also drift apart by a thousandth.
-            gained = (seconds(answer["admitted"]["expiresAt"]) - seconds(self.own["expiresAt"])) * 1.001
-            self.own, self.until = answer["admitted"], min(sent + args.ttl, self.until + gained) if gained > 0 else sent + args.ttl
-        if int(self.own["revision"]) < int(mine["revision"]):  # The edge has lost a change, so the traffic may not fit what it holds.
-            self.until = 0
-        return answer
-
-    def hold(self, end):
-        answer = {"admitted": self.own}
+    def watch(self, end: float) -> None:
+        answer: Answer = {"admitted": True}
         while (left := self.until - now()) > timeout / 10:
-            pause = (left if "admitted" in answer else min(left, timeout)) / 3
-            sleep_until(min(now() + pause, end))
+            for wait in slices_until(min(now() + (left if "admitted" in answer else min(left, timeout)) / 3, end)):
+                time.sleep(wait)
             if now() >= self.until:  # This machine was suspended.
                 break
             if now() >= end:
                 return
-            answer = self.renew()
-        self.own = None  # A Release could hold up the exit.
+            answer = self.ensure(by=self.until)
+        self.until = 0
         sys.exit(f"lost, so stop the traffic: {answer}")
 
 
-holder, end = Holder(), now() + args.seconds
-first = holder.reserve(path=args.path, kbps=args.kbps)
-if not holder.own:  # The id may be somebody else's, so it is not released. If the call took effect unanswered, that expires.
-    sys.exit(f"not admitted: {first}")
+box = Box()
 try:
-    holder.hold(end)
+    for wanted in args.channels:
+        last, answer = box.channel if box.until else None, box.tune(wanted)
+        if answer.get("outdated") and last is None:  # The box has restarted, with a clock that is behind.
+            box.sequence = int(answer["sequence"])
+            answer = box.tune(wanted)
+        if not box.until and last is not None and not answer.get("outdated"):
+            print(f"staying on {last}: {answer}")
+            answer = box.tune(last)
+        if not box.until:
+            sys.exit(f"not admitted: {answer}")
+        box.watch(now() + args.seconds)
 finally:
-    if holder.own:
-        call("Release", revision=holder.own["revision"])  # If this fails, the reservation expires.
+    if box.until:  # Otherwise a Release could hold up the exit, or end what is somebody else's.
+        call("Release", {"id": args.id, "sequence": str(box.sequence)})  # If this fails, the reservation expires.

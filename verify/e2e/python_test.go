@@ -25,7 +25,7 @@ func runPython(t *testing.T, args ...string) {
 }
 
 // The example exits with 1 if it loses its reservation, which it holds for longer than the ttl.
-func TestThePythonCallerRenewsAndReleases(t *testing.T) {
+func TestThePythonCallerRenewsChangesChannelAndReleases(t *testing.T) {
 	t.Parallel()
 	edge := startSecuredEdge(t)
 	at := []string{"--api", "https://" + edge.address, "--dir", edge.dir}
@@ -33,9 +33,9 @@ func TestThePythonCallerRenewsAndReleases(t *testing.T) {
 		_, err := headroom(append([]string{"reserve", "--path", "p", "--rate", "1Mbps", "--ttl", "1s"}, at...)...)
 		return err
 	})
-	runPython(t, "../../examples/renew.py", "https://"+edge.address, "tv1", "p", "--ttl", "3", "--seconds", "5", "--credential", filepath.Join(edge.dir, nodedir.ClientFile))
+	runPython(t, "../../examples/renew.py", "https://"+edge.address, "tv1", "p", "--ttl", "3", "--channels", "news", "sport", "--seconds", "4", "--credential", filepath.Join(edge.dir, nodedir.ClientFile))
 	events := succeeds(t, append([]string{"events", "--json"}, at...)...)
-	if strings.Count(events, "KIND_CHANGED") < 2 || strings.Count(events, "KIND_RELEASED") != 1 {
+	if strings.Count(events, "KIND_CHANGED") < 4 || strings.Count(events, "KIND_ADMITTED") != 2 || !strings.Contains(events, "sport") || strings.Count(events, "KIND_RELEASED") != 1 {
 		t.Errorf("the edge recorded:\n%s", events)
 	}
 }
@@ -67,46 +67,10 @@ func runPythonAfter(t *testing.T, prelude string, answers ...string) []string {
 	return calls
 }
 
-func TestThePythonCallerDatesItsReserveByTheEdgesClock(t *testing.T) {
-	t.Parallel()
-	calls := runPythonAgainst(t, `{"rejected":{"reason":"REASON_CATCHING_UP","edgeTime":"2030-05-01T12:59:00.5Z"}}`)
-	if len(calls) != 2 || !strings.Contains(calls[1], `"madeAt": "2030-05-01T12:`) {
-		t.Errorf("it made the calls %q", calls)
-	}
-}
-
 func TestThePythonCallerReleasesNothingOfAnothers(t *testing.T) {
 	t.Parallel()
 	if calls := runPythonAgainst(t, `{"code":"already_exists"}`); len(calls) > 1 {
 		t.Errorf("it made the calls %q", calls)
-	}
-}
-
-// A Reserve that is a repeat does not renew, and a frozen edge renews by a clock that has stood still.
-// Either way the example must stop long before its ttl of an hour.
-func TestThePythonCallerStopsByTheStatedExpiry(t *testing.T) {
-	t.Parallel()
-	admitted := func(nanos int) string {
-		return fmt.Sprintf(`{"admitted":{"revision":"7","expiresAt":"2030-05-01T12:00:00.%09dZ"},"expiresIn":"2s"}`, nanos)
-	}
-	for _, answers := range [][]string{{admitted(0)}, {admitted(0), admitted(1000)}} {
-		calls := runPythonAgainst(t, append(answers, slices.Repeat([]string{`{"code":"unavailable"}`}, 1000)...)...)
-		if len(calls) > 1 && slices.ContainsFunc(calls[1:], func(c string) bool { return !strings.Contains(c, `"revision": "7"`) }) {
-			t.Errorf("some of these calls could reach another's reservation: %q", calls)
-		}
-	}
-}
-
-func TestThePythonCallerRegainsTheTermsThatItLastSaw(t *testing.T) {
-	t.Parallel()
-	calls := runPythonAgainst(t,
-		`{"admitted":{"revision":"7","path":"p","kbps":8000,"expiresAt":"2030-05-01T12:00:00Z"},"expiresIn":"6s"}`,
-		`{"admitted":{"revision":"8","path":"q","kbps":500,"group":"g","expiresAt":"2030-05-01T12:00:01Z"}}`,
-		`{"code":"data_loss"}`)
-	for _, term := range []string{`"revision": "8"`, `"path": "q"`, `"kbps": 500`, `"group": "g"`} {
-		if len(calls) < 4 || !strings.Contains(calls[3], term) {
-			t.Errorf("the regain lacks %s: %q", term, calls)
-		}
 	}
 }
 
@@ -118,14 +82,14 @@ func TestThePythonCallerCountsASuspensionAndASlew(t *testing.T) {
 import time
 read = time.clock_gettime
 def suspend(_): time.clock_gettime = lambda clock: read(clock) + 7200 * (clock == time.`+clock+`)
-time.sleep = suspend`, `{"admitted":{"revision":"7","expiresAt":"2030-05-01T12:00:00Z"},"expiresIn":"3600s"}`)
+time.sleep = suspend`, pythonAnswer("admitted", 8000, 0, "3600s"))
 	}
 }
 
 // A Release to an edge that has stopped answering would hold up the exit, which is what stops the traffic.
 func TestThePythonCallerMakesNoCallOnceItsReservationIsLost(t *testing.T) {
 	t.Parallel()
-	calls := runPythonAgainst(t, `{"admitted":{"revision":"7","expiresAt":"2030-05-01T12:00:00Z"},"expiresIn":"2s"}`)
+	calls := runPythonAgainst(t, pythonAnswer("admitted", 8000, 0, "2s"))
 	if slices.ContainsFunc(calls, func(c string) bool { return strings.HasPrefix(c, "Release") }) {
 		t.Errorf("it made the calls %q", calls)
 	}
@@ -168,24 +132,37 @@ func TestThePythonCallerFollowsNoRedirect(t *testing.T) {
 	}
 }
 
-func TestThePythonCallerStopsWhenReservingAgainIsRefusedForGood(t *testing.T) {
+
+// pythonAnswer shows a reservation, as admitted or as standing.
+func pythonAnswer(as string, kbps, nanos int, left string) string {
+	return fmt.Sprintf(`{%q:{"path":"p","group":"","kbps":%d,"expiresAt":"2030-05-01T12:00:00.%09dZ"},"expiresIn":%q}`, as, kbps, nanos, left)
+}
+
+// A refused renewal leaves the expiry as it is, and a frozen edge renews by a clock that has stood still.
+// Either way the example must stop long before its ttl of an hour.
+func TestThePythonCallerStopsByTheStatedExpiry(t *testing.T) {
 	t.Parallel()
-	for _, code := range []string{"data_loss", "already_exists", "invalid_argument"} {
-		calls := runPythonAgainst(t,
-			`{"admitted":{"revision":"7","path":"p","links":["a"],"kbps":8000,"expiresAt":"2030-05-01T12:00:00Z"},"expiresIn":"6s"}`,
-			`{"code":"data_loss"}`, `{"code":"`+code+`"}`)
-		if len(calls) != 3 || !strings.Contains(calls[2], `"pathLinks": ["a"]`) {
-			t.Errorf("with %s, it made the calls %q", code, calls)
+	for _, renewal := range []string{`{"code":"unavailable"}`, pythonAnswer("standing", 8000, 0, "2s"), pythonAnswer("admitted", 8000, 1000, "3600s")} {
+		runPythonAgainst(t, append([]string{pythonAnswer("admitted", 8000, 0, "2s")}, slices.Repeat([]string{renewal}, 1000)...)...)
+	}
+}
+
+func TestThePythonCallerStopsAtOnceWhenItsIDHasOtherTerms(t *testing.T) {
+	t.Parallel()
+	for _, renewal := range []string{
+		pythonAnswer("standing", 500, 1000, "60s"), pythonAnswer("admitted", 500, 1000, "60s"),
+		`{"outdated":true,"sequence":"9999999999999"}`, `{"code":"already_exists"}`, `{"code":"failed_precondition"}`,
+	} {
+		if calls := runPythonAgainst(t, pythonAnswer("admitted", 8000, 0, "3s"), renewal); len(calls) != 2 || calls[0] != calls[1] {
+			t.Errorf("with %s, it made the calls %q", renewal, calls)
 		}
 	}
 }
 
-func TestThePythonCallerStopsWhenTheEdgeHasLostAChange(t *testing.T) {
+func TestThePythonCallerBeginsAboveTheSequenceThatTheEdgeKnows(t *testing.T) {
 	t.Parallel()
-	calls := runPythonAgainst(t,
-		`{"admitted":{"revision":"8","path":"p","kbps":8000,"expiresAt":"2030-05-01T12:00:00Z"},"expiresIn":"6s"}`,
-		`{"admitted":{"revision":"7","path":"p","kbps":500,"expiresAt":"2030-05-01T12:00:01Z"}}`)
-	if len(calls) != 2 {
+	calls := runPythonAgainst(t, `{"outdated":true,"sequence":"9999999999998"}`)
+	if len(calls) != 2 || !strings.Contains(calls[1], `"sequence": "9999999999999"`) {
 		t.Errorf("it made the calls %q", calls)
 	}
 }
