@@ -18,6 +18,7 @@ type benchFlags struct {
 	cluster  benchCluster
 
 	transport  string
+	ensure     bool
 	sample     time.Duration
 	readyWait  time.Duration
 	only       []string
@@ -52,6 +53,7 @@ Scenarios:
 	f.cluster.register(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.transport, "transport", string(bench.Stream), "how to call: stream, grpc (unary) or json")
+	flags.BoolVar(&f.ensure, "ensure", false, "admit and renew with Ensure, in place of Reserve and Extend")
 	flags.DurationVar(&f.sample, "sample", 0, "time between readings of each edge's metrics (default 1s; 5s in a part or past 100 edges)")
 	flags.DurationVar(&f.readyWait, "ready-wait", bench.DefaultReadyWait, "how long to wait for the edges to be ready; with --nodes the run then goes on")
 	flags.StringSliceVar(&f.only, "only", nil, "run one part: only the clients of these `EDGES`, or of region:NAME")
@@ -86,7 +88,7 @@ func (f *benchFlags) config(cmd *cobra.Command) (bench.Config, error) {
 		return bench.Config{}, err
 	}
 	cfg := bench.Config{
-		Transport: bench.Transport(f.transport), Retries: f.workload.retries, Wait: f.workload.wait, ReadyWait: f.readyWait, Progress: cmd.ErrOrStderr(),
+		Transport: bench.Transport(f.transport), Ensure: f.ensure, Retries: f.workload.retries, Wait: f.workload.wait, ReadyWait: f.readyWait, Progress: cmd.ErrOrStderr(),
 	}
 	w, err := f.workload.load()
 	if err != nil {

@@ -27,6 +27,7 @@ type Config struct {
 	Addresses map[string]string // each edge's API, by its id
 	Client    client.Options
 	Transport Transport
+	Ensure    bool // The clients admit and renew with Ensure.
 	Retries   record.RetryMode
 	Wait      time.Duration // see record.Header
 

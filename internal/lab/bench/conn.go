@@ -126,6 +126,8 @@ func exchange(c conn, ops []*v1.Operation) []answer {
 
 func outcomeOf(r *v1.Result) call.Outcome {
 	switch {
+	case r.GetOutdated() && r.Sequence != nil: // Only its Release can have overtaken an Ensure.
+		return call.Ended
 	case r.GetResult() == nil:
 		return record.Silent
 	case r.GetRejected() != nil:

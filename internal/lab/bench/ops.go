@@ -48,16 +48,40 @@ func (b *Bench) reserveOp(i uint32) *v1.Operation {
 		r.Options = append(r.Options, &v1.Option{Path: o.Path, Kbps: uint32(o.Rate)})
 	}
 	r.Wait = durationpb.New(c.Wait) // Even zero is given, or the topology's wait would hide the first decision.
+	if b.cfg.Ensure {
+		return ensureOp(r, admitSequence)
+	}
 	return &v1.Operation{Call: &v1.Operation_Reserve{Reserve: r}}
 }
 
+// A renewal asks only for the option that was admitted, since a record has one rate for each request. That is another wish.
+const admitSequence, renewalSequence = 1, 2
+
+func ensureOp(r *v1.ReserveRequest, sequence uint64) *v1.Operation {
+	return &v1.Operation{Call: &v1.Operation_Ensure{Ensure: &v1.EnsureRequest{
+		Id: r.Id, Sequence: sequence, Path: r.Path, Kbps: r.Kbps, Ttl: r.Ttl, Class: r.Class, Group: r.Group, Owner: r.Owner, Options: r.Options, Wait: r.Wait,
+	}}}
+}
+
 func (b *Bench) extendOp(i uint32) *v1.Operation {
+	if b.cfg.Ensure {
+		op := b.reserveOp(i)
+		wish := op.GetEnsure()
+		if wish.Sequence, wish.Wait = renewalSequence, durationpb.New(0); len(wish.Options) > 0 {
+			wish.Options = wish.Options[b.rec.Requests[i].Option:][:1]
+		}
+		return op
+	}
 	until := &v1.ExtendRequest_Ttl{Ttl: durationpb.New(b.rec.Requests[i].TTL)}
 	return &v1.Operation{Call: &v1.Operation_Extend{Extend: &v1.ExtendRequest{Id: b.ids.id(i), Until: until}}}
 }
 
 func (b *Bench) releaseOp(i uint32) *v1.Operation {
-	return &v1.Operation{Call: &v1.Operation_Release{Release: &v1.ReleaseRequest{Id: b.ids.id(i)}}}
+	r := &v1.ReleaseRequest{Id: b.ids.id(i)}
+	if b.cfg.Ensure {
+		r.Sequence = renewalSequence
+	}
+	return &v1.Operation{Call: &v1.Operation_Release{Release: r}}
 }
 
 func (b *Bench) getOp(i uint32) *v1.Operation {

@@ -88,6 +88,9 @@ func resultOf(response proto.Message, err error) *v1.Result {
 		}
 		return &v1.Result{Result: &v1.Result_Error{Error: &v1.Error{Code: uint32(s.Code()), Message: s.Message()}}}
 	}
+	if r, ok := response.(*v1.EnsureResponse); ok && r.GetOutdated() {
+		return &v1.Result{Outdated: r.Outdated, Sequence: r.Sequence}
+	}
 	switch r := response.(type) {
 	case decision:
 		if r.GetAdmitted() != nil {
