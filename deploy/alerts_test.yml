@@ -270,6 +270,17 @@ tests:
           - exp_labels: {job: headroom, severity: warning}
             exp_annotations: {summary: "More than 0.1% of reserves are rejected while quota is on its way."}
 
+  - name: "HeadroomQuotaLagging: callers that use Ensure count too"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_rejects_total{job="headroom", instance="a", reason="quota_on_its_way"}', values: 0+5x30}
+      - {series: 'headroom_operations_total{job="headroom", instance="a", op="reserve"}', values: 0x30}
+      - {series: 'headroom_operations_total{job="headroom", instance="a", op="ensure"}', values: 0+10000x30}
+    alert_rule_test:
+      - alertname: HeadroomQuotaLagging
+        eval_time: 19m
+        exp_alerts: []
+
   - name: "HeadroomQuotaLagging: a full link is no lag"
     interval: 1m
     input_series:
