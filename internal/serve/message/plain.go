@@ -237,8 +237,13 @@ func (r *plainReader) duration() *durationpb.Duration {
 	return &durationpb.Duration{Seconds: int64(r.number(seconds, 32)), Nanos: int32(r.number(nanos, 32) % uint64(time.Second))}
 }
 
-// timestamp leaves the many forms of a date to protojson.
-func (r *plainReader) timestamp() *timestamppb.Timestamp { //nolint:unparam // The generated code assigns it like any value.
-	r.decline()
-	return nil
+// timestamp takes a date in UTC, as answers show it.
+func (r *plainReader) timestamp() *timestamppb.Timestamp {
+	const longest = len("2006-01-02T15:04:05.999999999Z") // With more digits, the two parsers differ.
+	text := r.quoted()
+	at, err := time.Parse(time.RFC3339Nano, string(text))
+	if err != nil || len(text) > longest || text[len(text)-1] != 'Z' || text[len("2006-01-02T15")] != ':' || at.Year() < 1 {
+		r.decline()
+	}
+	return timestamppb.New(at)
 }

@@ -28,15 +28,12 @@ func pick[T any](f filler, plain []T, odd ...T) T {
 	return plain[f.IntN(len(plain))]
 }
 
-// datesInRequests are left to protojson.
-var datesInRequests = []protoreflect.FullName{"headroom.v1.ExtendRequest.expires_at", "headroom.v1.ReserveRequest.made_at"}
-
 func (f filler) message(d protoreflect.MessageDescriptor) protoreflect.Message {
 	kind, _ := protoregistry.GlobalTypes.FindMessageByName(d.FullName())
 	m := kind.New()
 	for i := range d.Fields().Len() {
 		switch field := d.Fields().Get(i); {
-		case f.IntN(3) == 0, slices.Contains(datesInRequests, field.FullName()) && !f.odd:
+		case f.IntN(3) == 0:
 		case field.IsList():
 			for range f.IntN(3) {
 				m.Mutable(field).List().Append(f.value(field))
