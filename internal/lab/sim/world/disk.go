@@ -21,6 +21,7 @@ const (
 type Disk struct {
 	machine *Machine
 	logs    []*log // sorted by id
+	commit  *commit // It is nil unless the journal is making one.
 	health  Health
 	origin  disk.Origin
 	binding bool // The process has asked for the disk to be bound, and the stamp is not yet saved.
@@ -86,6 +87,10 @@ func (d *Disk) write(id disk.LogID, f disk.Frame) {
 }
 
 func (d *Disk) startSync(l *log) {
+	if d.machine.world.Journal {
+		d.startCommit()
+		return
+	}
 	if d.health != Full {
 		l.taken = len(l.pending)
 	}
@@ -160,7 +165,7 @@ func (d *Disk) read(id disk.LogID) disk.Contents {
 
 // crash keeps, of each log's unsynced frames that reached the cache, as many as keep says.
 func (d *Disk) crash(keep Keep) {
-	d.binding = false
+	d.binding, d.commit = false, nil
 	for i, l := range d.logs {
 		d.persist(l, keep(l.id, l.taken))
 		l.retired = true

@@ -76,6 +76,8 @@ type Config struct {
 	Sync       Span // how long a sync takes
 	BackupSync Span // how long a lazy log waits for its sync
 	Gather     Span // how long inputs collect before a process wakes to them as one batch
+	// Journal has all the logs of a disk share one sync at a time. Without it each has its own, as at feature version 7 or on a small disk.
+	Journal bool
 	// Forgetful disks keep no frames, which saves memory when nothing will restart.
 	Forgetful bool
 	// AuditRests checks that what a routine step passes over has nothing to do. That takes more steps, so the run is another.
