@@ -1978,7 +1978,9 @@ type GetEdgeResponse struct {
 	// It has started from a trusted disk, and answers although its home steward has not checked it in.
 	Alone bool `protobuf:"varint,190,opt,name=alone,proto3" json:"alone,omitempty"`
 	// It spends quota from before its start on the links of some steward that has not checked it in, until this time.
-	SpendsUntil   *timestamppb.Timestamp `protobuf:"bytes,191,opt,name=spends_until,json=spendsUntil,proto3" json:"spends_until,omitempty"`
+	SpendsUntil *timestamppb.Timestamp `protobuf:"bytes,191,opt,name=spends_until,json=spendsUntil,proto3" json:"spends_until,omitempty"`
+	// Its disk is trusted, and the topology says trust_sync: true, so each write takes one sync and not two.
+	SyncsOnce     bool `protobuf:"varint,165,opt,name=syncs_once,json=syncsOnce,proto3" json:"syncs_once,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2320,6 +2322,13 @@ func (x *GetEdgeResponse) GetSpendsUntil() *timestamppb.Timestamp {
 		return x.SpendsUntil
 	}
 	return nil
+}
+
+func (x *GetEdgeResponse) GetSyncsOnce() bool {
+	if x != nil {
+		return x.SyncsOnce
+	}
+	return false
 }
 
 // Overdue is the reservations that keep their room past their expiries, because no stopwatch measured a downtime of their edge.
@@ -2926,7 +2935,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"brief_kbps\x18P \x01(\x01R\tbriefKbps\x12D\n" +
 	"\x10brief_returns_at\x18Q \x01(\v2\x1a.google.protobuf.TimestampR\x0ebriefReturnsAt\" \n" +
 	"\x0eGetEdgeRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xf3\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x93\x0f\n" +
 	"\x0fGetEdgeResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fplan_version\x18\x02 \x01(\rR\vplanVersion\x12\x14\n" +
@@ -2977,7 +2986,9 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\rclock_suspect\x18\x96\x01 \x01(\bR\fclockSuspect\x12/\n" +
 	"\aoverdue\x18\x97\x01 \x01(\v2\x14.headroom.v1.OverdueR\aoverdue\x12\x15\n" +
 	"\x05alone\x18\xbe\x01 \x01(\bR\x05alone\x12>\n" +
-	"\fspends_until\x18\xbf\x01 \x01(\v2\x1a.google.protobuf.TimestampR\vspendsUntil\x1a9\n" +
+	"\fspends_until\x18\xbf\x01 \x01(\v2\x1a.google.protobuf.TimestampR\vspendsUntil\x12\x1e\n" +
+	"\n" +
+	"syncs_once\x18\xa5\x01 \x01(\bR\tsyncsOnce\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x12\n" +

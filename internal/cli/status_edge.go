@@ -169,6 +169,9 @@ func printRecovery(w io.Writer, e *v1.GetEdgeResponse) {
 	} else {
 		fmt.Fprintf(w, "A power loss would fence its quota, because %s.\n", e.WhyPowerLossFences)
 	}
+	if e.SyncsOnce {
+		fmt.Fprintln(w, "Its drive is trusted never to drop a sync, so each write takes only one.")
+	}
 	if !e.KeepsMark {
 		fmt.Fprintln(w, "A crash of its process would count as a power loss, because it has no place for its boot mark; its log says why.")
 	}

@@ -15,9 +15,9 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/host/bootmark"
 	"headroom/internal/host/nodedir"
-	"headroom/internal/host/wal"
 	"headroom/internal/host/pki"
 	"headroom/internal/host/tether"
+	"headroom/internal/host/wal"
 	"headroom/internal/lab/workload"
 )
 

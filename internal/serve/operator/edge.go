@@ -28,7 +28,7 @@ func (s *Service) GetEdge(ctx context.Context, r *v1.GetEdgeRequest) (*v1.GetEdg
 	}
 	out := describeEdge(p, answer.Edge)
 	out.Version, out.Labels = answer.Release, describeLabels(p.Nodes[id].Labels)
-	out.StewardMachine = p.Nodes[id].StewardMachine
+	out.StewardMachine, out.SyncsOnce = p.Nodes[id].StewardMachine, p.Nodes[id].SyncsOnce()
 	return out, nil
 }
 

@@ -132,6 +132,7 @@ func newTrial(seed uint64, trace io.Writer) *trial {
 		Sync:       world.Span{Min: 200 * time.Microsecond, Max: t.millis(1, 1, 5, 40)},
 		BackupSync: world.Span{Min: time.Millisecond, Max: t.millis(50, 1000)},
 		Gather:     world.Span{Max: t.millis(0, 0, 1, 4)},
+		Journal:    seed%5 < 3 && !t.uses(mixedReleases), // The rest stand for disks that have no room for one.
 		Noted:      func(*world.Machine) { t.noted = true },
 		Received:   t.received,
 		Trace:      trace,
