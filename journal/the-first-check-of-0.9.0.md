@@ -51,6 +51,10 @@ The second whole run was of 8ef1749d, in memory, and beside the chaos sweep at a
 `night` again reported wrong moves. The stewards' leaders kept changing, and the webhook answered one alarm's end with 503. The script did not send again, as Alertmanager would, so the cluster rightly kept that circuit down. It does now.
 Run by itself on the same build, `night` had only right answers, and a p99 of 5.8 ms. No other trial had a wrong answer in either run.
 
+Once reads took no room, 21 trials with breaks ran again, three at a time on four cores, so that answers took up to seconds. They found two faults of the audit.
+Its new rule for reads left out a damaged log, which can be a break too. And `follows` took a steward's books for those of the moment when they arrived, although that answer had taken 3 s, and an edge had come back and admitted meanwhile. A slow answer is now held only to what was live since it was asked for.
+At that pace `dark-backups` missed a fence that stood for a second, and the neighbour in `comebacks` had not filled the link by the time that the restored reservations expired, so both lacked their evidence. Run by itself, `comebacks` has it.
+
 ## A planted bug that shows sooner
 
 The planted bug "use is declared to a refounded steward" used to be caught as `overbooked`. It is now caught as `over-granted`, at the refounding itself: the edges hold 12.1 Gbps of a link of 10 before any caller has used it.

@@ -138,6 +138,8 @@ var startCases = []example{
 	{"waits for the heal", SlowRestart, func(s *script) { s.crashedCutOff(1.1) }},
 	{"slack given back", right, func(s *script) { s.stopped(60) }},
 	{"more than the slack given back", Unbacked, func(s *script) { s.stopped(59); s.Links[0].Sent, s.Links[0].Done = at(5), at(5) }},
+	{"that in a slow answer", Unbacked, func(s *script) { s.stopped(59); s.Links[0].Sent, s.Links[0].Done = at(3.5), at(5) }},
+	{"a slow answer from before the admit", right, func(s *script) { s.stopped(59); s.Links[0].Sent, s.Links[0].Done = at(0.1), at(5) }},
 	{"the rest given back", right, func(s *script) { s.stoppedHolding(15.9) }},
 	{"the rest kept", QuotaStuck, func(s *script) { s.stoppedHolding(16.1) }},
 	{"a bare majority elects", right, func(s *script) { s.elected(3.9, 3.9) }},
