@@ -2,11 +2,12 @@ package wal
 
 import (
 	"errors"
-	"io/fs"
 	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // debt is what the journal has synced for one file, and the file may lack.
@@ -99,9 +100,9 @@ func (d *debts) failure(path string) error {
 	return nil
 }
 
-// failing reports whether some file does not take its writes.
-func (d *debts) failing() bool {
-	return slices.ContainsFunc(d.paths(), func(path string) bool { return d.failure(path) != nil })
+// unpaid returns the files that do not take their writes.
+func (d *debts) unpaid() []string {
+	return slices.DeleteFunc(d.paths(), func(path string) bool { return d.failure(path) == nil })
 }
 
 // note takes the result of paying what was due to a file.
@@ -119,7 +120,12 @@ func (d *debts) note(path string, err error) {
 
 // checkpoint pays the debts, and lets the journal use their blocks again once its next commit has said so. Commits go on meanwhile.
 // What a file does not take is committed once more, so a bad place in one log holds up no other.
+// It syncs few files at once, since commits wait for the same disk.
 func (j *journal) checkpoint() error {
+	return j.checkpointBy(min(1+len(j.debts.paths())/16, j.together))
+}
+
+func (j *journal) checkpointBy(together int) error {
 	j.checkpointing.Lock()
 	defer j.checkpointing.Unlock()
 	j.appending.Lock()
@@ -127,7 +133,7 @@ func (j *journal) checkpoint() error {
 	j.debts.close()
 	j.appending.Unlock()
 
-	unpaid := j.pay()
+	unpaid := j.pay(together)
 
 	j.appending.Lock()
 	defer j.appending.Unlock()
@@ -161,7 +167,7 @@ func (j *journal) announce() error {
 func (j *journal) settle() error {
 	err := j.announce() // A checkpoint may need the room.
 	if err == nil {
-		err = j.checkpoint()
+		err = j.checkpointBy(j.together)
 	}
 	if err == nil {
 		err = j.announce()
@@ -170,17 +176,17 @@ func (j *journal) settle() error {
 }
 
 // pay writes and syncs what is due, and returns the files that failed. One that is gone was a spare, or its log will miss it.
-func (j *journal) pay() (unpaid []string) {
+func (j *journal) pay(together int) (unpaid []string) {
+	var paying errgroup.Group
+	paying.SetLimit(together)
 	for _, path := range j.debts.paths() {
-		err := j.debts.to(path).pay(j.fs, filepath.Join(j.dir, path))
-		if errors.Is(err, fs.ErrNotExist) {
-			err = nil
-		}
-		if j.debts.note(path, err); err != nil {
-			unpaid = append(unpaid, path)
-		}
+		paying.Go(func() error {
+			j.debts.note(path, unlessMissing(j.debts.to(path).pay(j.fs, filepath.Join(j.dir, path))))
+			return nil
+		})
 	}
-	return unpaid
+	_ = paying.Wait() // The debts have the errors.
+	return j.debts.unpaid()
 }
 
 // pay does it all twice for a log that asks for that, so that neither one lost write nor one dropped sync loses anything.
@@ -270,7 +276,7 @@ func (p paidUp) MkdirAll(dir string) error {
 // Checkpoint brings the files of a folder's logs up to date with its journal, as a start would. It is for those who then look
 // at the files themselves. The caller sees to it that no Store has the folder.
 func Checkpoint(dir string) error {
-	j, _, err := openJournal(osFileSystem{}, filepath.Clean(dir), ringBlocks)
+	j, _, err := openJournal(osFileSystem{}, filepath.Clean(dir), fullScale)
 	if err == nil {
 		j.close()
 	}

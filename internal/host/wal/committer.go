@@ -48,6 +48,7 @@ type committer struct {
 	// For the committing goroutine alone.
 	boarding []*worker
 	riders   []*worker // It holds their locks, and they have entries.
+	taken    []*worker // The last commit had entries of these.
 	entries  []entry
 	saved    []Saved
 }
@@ -144,35 +145,41 @@ func (c *committer) turn() bool {
 	if len(c.riders) == 0 {
 		return false
 	}
-	crowded, taken := c.journal.crowded() && !c.stuck.Load(), 0
+	used := c.journal.used()
+	c.taken = c.taken[:0]
 	for _, k := range c.riders {
-		w := k.writer
-		if isCopy(k.id) && crowded {
-			break
+		if k.waits(used) && !c.stuck.Load() {
+			continue
 		}
-		front, back := w.entries, []entry(nil)
+		front, back := k.writer.entries, []entry(nil)
 		if k.id.Kind != disk.Edge {
-			front, back = split(w.entries, shareBytes)
+			front, back = split(front, shareBytes)
 		}
-		c.entries, w.entries, taken = append(c.entries, front...), back, taken+1
+		c.entries, k.writer.entries, c.taken = append(c.entries, front...), back, append(c.taken, k)
 	}
-	if taken == 0 {
+	if len(c.taken) == 0 {
 		return false
 	}
 	start := time.Now()
 	err := c.journal.save(c.entries)
 	clear(c.entries)
 	c.entries = c.entries[:0]
-	c.alight(taken, time.Since(start), err)
+	c.alight(time.Since(start), err)
 	return true
 }
 
-// alight reports on those of the first so many riders that are done, and lets them go.
-func (c *committer) alight(taken int, took time.Duration, err error) {
+// waits reports whether a log leaves the rest of the journal to more urgent ones, until the checkpoint is done.
+func (k *worker) waits(used sixteenths) bool {
+	flood := k.writer.writtenBytes >= shareBytes/2
+	return k.id.Kind != disk.Edge && flood && used >= floodsWaitAt || isCopy(k.id) && used >= copiesWaitAt
+}
+
+// alight reports on the logs whose last entries a commit has taken, and lets them go.
+func (c *committer) alight(took time.Duration, err error) {
 	done := c.boarding[:0]
 	c.saved = c.saved[:0]
-	for i, k := range c.riders[:taken] {
-		if c.config.Synced != nil && (i == 0 || c.riders[i-1].id.Kind != k.id.Kind) {
+	for i, k := range c.taken {
+		if c.config.Synced != nil && (i == 0 || c.taken[i-1].id.Kind != k.id.Kind) {
 			c.config.Synced(k.id.Kind, took)
 		}
 		if err == nil && len(k.writer.entries) > 0 {
@@ -222,7 +229,7 @@ func (c *committer) keep(made func()) {
 	c.ready.Store(true)
 	made()
 	for pause := backoff(0); wait(checkpointAfter, j.half); {
-		if len(j.debts.paths()) == 0 && !j.crowded() {
+		if len(j.debts.paths()) == 0 && j.used() < checkpointAt {
 			continue
 		}
 		err := j.checkpoint()
@@ -230,7 +237,7 @@ func (c *committer) keep(made func()) {
 		case <-j.half: // The commits during the checkpoint have raised it.
 		default:
 		}
-		if c.stuck.Store(err != nil || j.debts.failing()); j.crowded() && !c.stuck.Load() {
+		if c.stuck.Store(err != nil || len(j.debts.unpaid()) > 0); j.used() >= checkpointAt && !c.stuck.Load() {
 			j.half.raise()
 		}
 		c.wake.raise()

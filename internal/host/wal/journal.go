@@ -19,8 +19,8 @@ type journal struct {
 	fs     fileSystem
 	dir    string
 	prefix string // The paths of the logs' files begin with it.
-	blocks int
-	half   signal // It is raised when a checkpoint is due.
+	scale
+	half signal // It is raised when a checkpoint is due.
 
 	trustsSync atomic.Bool
 	debts      debts
@@ -33,6 +33,14 @@ type journal struct {
 	records   []record
 	buf       []byte
 }
+
+// scale is smaller in tests.
+type scale struct {
+	blocks   int // A lane has so many.
+	together int // A checkpoint that something waits for syncs so many files at once.
+}
+
+var fullScale = scale{ringBlocks, 16}
 
 // entry is a write that is to be committed.
 type entry struct {
@@ -59,8 +67,8 @@ func split(entries []entry, bytes int) (front, back []entry) {
 	return entries, nil
 }
 
-func newJournal(fsys fileSystem, dir string, blocks int) *journal {
-	return &journal{fs: fsys, dir: dir, prefix: dir + string(filepath.Separator), blocks: blocks, half: newSignal(), debts: debts{files: map[string]*debt{}}}
+func newJournal(fsys fileSystem, dir string, s scale) *journal {
+	return &journal{fs: fsys, dir: dir, prefix: dir + string(filepath.Separator), scale: s, half: newSignal(), debts: debts{files: map[string]*debt{}}}
 }
 
 // within returns a path as a record has it.
@@ -81,14 +89,14 @@ func (j *journal) load() (*replay, error) {
 }
 
 // openJournal brings the logs' files up to date. It sets aside the logs whose writes are lost, and returns their names.
-func openJournal(fsys fileSystem, dir string, blocks int) (j *journal, harmed []string, err error) {
-	j = newJournal(fsys, dir, blocks)
+func openJournal(fsys fileSystem, dir string, s scale) (j *journal, harmed []string, err error) {
+	j = newJournal(fsys, dir, s)
 	r, err := j.load()
 	if r == nil {
 		return j, nil, err
 	}
 	if r.last != nil {
-		if j.ring, err = r.resume(fsys, dir, blocks); err != nil {
+		if j.ring, err = r.resume(fsys, dir, j.blocks); err != nil {
 			return nil, nil, err
 		}
 		j.paid = j.ring.kept
@@ -112,7 +120,7 @@ func (j *journal) giveUp(logs logSet) (harmed []string, _ error) {
 		return nil, nil
 	}
 	j.debts.close()
-	j.pay()
+	j.pay(j.together)
 	names, err := j.fs.List(j.dir)
 	for _, name := range names {
 		if _, isLog := parseName(name); isLog && logOf(name)&logs != 0 && err == nil {
@@ -148,13 +156,19 @@ func (j *journal) close() {
 	}
 }
 
-// These are parts of a lane.
+// sixteenths is a part of a lane.
+type sixteenths int
+
+// These say what happens once so much has been written since the last checkpoint began.
 const (
-	checkpointPart = 2  // A checkpoint is due once so much has been written since the last.
-	copiesLeave    = 4  // Copies wait for a checkpoint rather than use the last so much.
-	writesLeave    = 8  // All other writes leave so much to the debts that a checkpoint could not pay.
-	commitPart     = 16 // No commit is much larger.
+	checkpointAt sixteenths = 8  // A checkpoint is due.
+	floodsWaitAt sixteenths = 10 // Any log but the edge's waits for it with a backlog.
+	copiesWaitAt sixteenths = 12 // Copies wait with even one frame.
+	fullAt       sixteenths = 14 // The rest is for the debts that a checkpoint could not pay.
+	wholeLane    sixteenths = 16
 )
+
+func (j *journal) blocksIn(part sixteenths) int { return j.blocks * int(part) / int(wholeLane) }
 
 // triesAtOnce lets a commit pass over a bad block before any log hears of a failure.
 const triesAtOnce = 3
@@ -165,7 +179,7 @@ var errJournalFull = errors.New("the journal is full of writes that the logs' fi
 func (j *journal) save(entries []entry) error {
 	for len(entries) > 0 {
 		var front []entry
-		front, entries = split(entries, j.blocks/commitPart*blockSize)
+		front, entries = split(entries, j.blocksIn(1)*blockSize)
 		err := j.commit(front)
 		if errors.Is(err, errJournalFull) {
 			if err = j.makeRoom(); err == nil {
@@ -182,7 +196,7 @@ func (j *journal) save(entries []entry) error {
 // makeRoom waits for the checkpoint that is under way, and makes another only if that has freed nothing.
 func (j *journal) makeRoom() error {
 	j.checkpointing.Lock()
-	crowded := j.crowded()
+	crowded := j.used() >= floodsWaitAt
 	j.checkpointing.Unlock()
 	if crowded {
 		return j.settle()
@@ -195,10 +209,10 @@ func (j *journal) commit(entries []entry) error {
 	defer j.appending.Unlock()
 	j.records = j.debts.withLeads(j.records[:0], entries)
 	defer clear(j.records)
-	if err := j.append(j.records, j.blocks/writesLeave); err != nil {
+	if err := j.append(j.records, j.blocksIn(wholeLane-fullAt)); err != nil {
 		return err
 	}
-	if j.debts.add(j.records); j.ring.synced-j.paid.place >= j.blocks/checkpointPart {
+	if j.debts.add(j.records); j.ring.synced-j.paid.place >= j.blocksIn(checkpointAt) {
 		j.half.raise()
 	}
 	return nil
@@ -224,9 +238,9 @@ func (j *journal) append(records []record, spare int) (err error) {
 	return fmt.Errorf("the journal: %w", err)
 }
 
-// crowded reports whether copies must wait for a checkpoint.
-func (j *journal) crowded() bool {
+// used is how much the next checkpoint would free.
+func (j *journal) used() sixteenths {
 	j.appending.Lock()
 	defer j.appending.Unlock()
-	return j.ring.synced-j.paid.place >= j.blocks-j.blocks/copiesLeave
+	return sixteenths((j.ring.synced - j.paid.place) / j.blocksIn(1))
 }

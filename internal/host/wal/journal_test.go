@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -20,7 +21,7 @@ const smallRing = 64
 
 // loadWithJournal leaves the journal unused now and then, as a node does until it knows its plan.
 func (r *rig) loadWithJournal() (c disk.Contents, err error) {
-	j, _, err := openJournal(r.fs, "logs", r.ring)
+	j, _, err := openJournal(r.fs, "logs", scale{r.ring, 1})
 	if err == nil {
 		err = j.create(func() {})
 	}
@@ -199,7 +200,7 @@ func TestABadBlockInTheJournalCostsNothing(t *testing.T) {
 			r.syncSmall(30)
 			r.fs.root.losePower()
 			if unreadable {
-				if _, harmed, err := openJournal(&unreadableBlock{fileSystem: r.fs, path: ringPath("logs"), at: at}, "logs", blocks); err != nil || harmed != nil {
+				if _, harmed, err := openJournal(&unreadableBlock{fileSystem: r.fs, path: ringPath("logs"), at: at}, "logs", scale{blocks, 1}); err != nil || harmed != nil {
 					t.Fatalf("with block %d unreadable, a start harmed %v: %v", at/blockSize, harmed, err)
 				}
 			} else {
@@ -239,7 +240,7 @@ func TestALostCommitDamagesOnlyTheLogsThatItWroteTo(t *testing.T) {
 			t.Fatal(err)
 		}
 		r.ruin(first + lost)
-		if _, harmed, err := openJournal(r.fs, "logs", r.ring); err != nil || !slices.Equal(harmed, []string{want}) {
+		if _, harmed, err := openJournal(r.fs, "logs", scale{r.ring, 1}); err != nil || !slices.Equal(harmed, []string{want}) {
 			t.Errorf("a start without the commit of %s gave up %v: %v", want, harmed, err)
 		}
 	}
@@ -378,7 +379,7 @@ func TestTheFramesOfOneStepShareOneSyncAndOneReport(t *testing.T) {
 	})
 }
 
-func TestNeitherAFloodOfCopiesNorASlowCheckpointDelaysAnAnswer(t *testing.T) {
+func TestNeitherAFloodOfOtherLogsNorASlowCheckpointDelaysAnAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs := &slowCheckpoints{memFS: newMemFS(1), resume: make(chan struct{})}
 		c := newCrowd(t, fs)
@@ -386,16 +387,18 @@ func TestNeitherAFloodOfCopiesNorASlowCheckpointDelaysAnAnswer(t *testing.T) {
 		fs.slow.Store(true)
 		for range 100 {
 			c.give(backupLog, disk.Frame{Data: make([]byte, 60_000)})
+			c.give(crowdLogs[3], disk.Frame{Data: make([]byte, 60_000)})
 		}
 		c.give(edgeLog, disk.Frame{Twice: true})
 		c.Commit()
 		if first := c.hear()[0]; first[0].Log != edgeLog || len(first) > 1 && first[1].Frames > 2 {
 			t.Errorf("the first commit was %v", first)
 		}
-		for range 100 {
+		for range 90 {
 			c.give(edgeLog, disk.Frame{Twice: true})
-			if c.Commit(); len(c.hear()) != 1 {
-				t.Fatal("a frame of the edge waits for the checkpoint")
+			c.give(crowdLogs[2], disk.Frame{})
+			if c.Commit(); !reflect.DeepEqual(c.hear(), [][]Saved{{{edgeLog, 1}, {crowdLogs[2], 1}}}) {
+				t.Fatal("a frame of the edge, or of a copy that keeps up, waits for the checkpoint")
 			}
 		}
 		if c.saved[backupLog] == len(c.given[backupLog]) {
@@ -490,5 +493,48 @@ func TestTheJournalGoesOnWhenTheDiskIsFull(t *testing.T) {
 		r.cycle(live)
 		r.fs.root.losePower()
 		r.mustOpen()
+	}
+}
+
+// The next checkpoint would otherwise write to the new files, which have the same names.
+func TestALogThatIsSetAsideTakesItsDebtsWithIt(t *testing.T) {
+	r := newMirroredRig(t, 1).withJournal(smallRing)
+	r.syncSmall(5)
+	fs := paidUp{r.fs, r.journal}
+	if err := setAside(fs, testLog); err != nil {
+		t.Fatal(err)
+	}
+	r.w, r.given, r.saved = newWriter(fs, testLog), nil, 0
+	r.w.journal = r.journal
+	r.give(5000, false, false)
+	r.syncOnly()
+	r.fs.root.losePower()
+	r.mustOpen()
+}
+
+func TestASegmentThatGoesMissingBeforeItsCheckpointIsDamage(t *testing.T) {
+	r := newMirroredRig(t, 1).withJournal(smallRing)
+	r.give(100, false, false)
+	r.syncOnly()
+	if err := errors.Join(r.fs.RemoveAll(r.w.current().path), r.fs.SyncDir(testLog)); err != nil {
+		t.Fatal(err)
+	}
+	r.fs.root.losePower()
+	if c, err := r.load(); err != nil || !c.Damaged {
+		t.Errorf("a start found %d frames and no damage: %v", len(c.Frames), err)
+	}
+}
+
+func TestPeekSeesWhatIsOnlyInTheJournal(t *testing.T) {
+	dir, c := t.TempDir(), new(crowd)
+	c.open(t, osFileSystem{}, dir)
+	defer c.Close()
+	for len(c.committer.journal.debts.paths()) == 0 {
+		c.give(edgeLog, text("frame"))
+		c.Commit()
+		<-c.commits
+	}
+	if found, err := Peek(dir, edgeLog); err != nil || !sameFrames(found.Frames, c.given[edgeLog]) {
+		t.Errorf("it found %d of %d frames: %v", len(found.Frames), len(c.given[edgeLog]), err)
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 // Peek returns a log's frames as Open would, but mends and syncs nothing. The caller sees to it that no Store has the folder.
 func Peek(dir string, id disk.LogID) (disk.Contents, error) {
-	j := newJournal(osFileSystem{}, filepath.Clean(dir), ringBlocks)
+	j := newJournal(osFileSystem{}, filepath.Clean(dir), fullScale)
 	if replayed, err := j.load(); err != nil {
 		return disk.Contents{}, err
 	} else if replayed != nil && replayed.harmed&logOf(nameOf(id)) != 0 {
