@@ -116,7 +116,7 @@ func main() {
 		}
 		check(f.Sync())
 		w.fd = must(unix.Open(path, unix.O_WRONLY|w.flags, 0))
-		defer os.Remove(path)
+		defer func() { check(os.Remove(path)) }()
 	}
 	for range rounds {
 		for _, w := range ways {

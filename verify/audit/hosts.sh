@@ -93,7 +93,7 @@ for i in "${!edges[@]}"; do
 	mount "${disk[$e]}" "$e"
 done
 hosts=$(echo 10.9.0.{1..9} | tr ' ' ,)
-"$audit" topology --hosts "$hosts" --trust-disk all >topology.json
+"$audit" topology --hosts "$hosts" --trust-disk all | sed '/"region": "west"/a "trust_sync": true,' >topology.json
 "$headroom" init --topology topology.json --dir prod >/dev/null
 for e in "${edges[@]}"; do mv "prod/nodes/$e" "$e/node"; sync -f "$e"; start "$e"; done
 sleep 3

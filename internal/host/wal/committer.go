@@ -237,7 +237,14 @@ func (c *committer) keep(made func()) {
 		case <-j.half: // The commits during the checkpoint have raised it.
 		default:
 		}
-		if c.stuck.Store(err != nil || len(j.debts.unpaid()) > 0); j.used() >= checkpointAt && !c.stuck.Load() {
+		cause := err
+		if unpaid := j.debts.unpaid(); len(unpaid) > 0 {
+			cause = j.debts.failure(unpaid[0])
+		}
+		if wasStuck := c.stuck.Swap(cause != nil); cause != nil && !wasStuck {
+			c.config.Log.Warn("a file of a log takes no writes, so the journal keeps them; replace the disk", "cause", cause)
+		}
+		if j.used() >= checkpointAt && !c.stuck.Load() {
 			j.half.raise()
 		}
 		c.wake.raise()

@@ -335,13 +335,17 @@ func (c *crowd) give(id disk.LogID, f disk.Frame) {
 	c.Write(id, f)
 }
 
+func (c *crowd) note(commit []Saved) {
+	for _, s := range commit {
+		c.saved[s.Log] += s.Frames
+	}
+}
+
 // hear takes the reports that have come, once all else has come to rest.
 func (c *crowd) hear() (commits [][]Saved) {
 	for synctest.Wait(); len(c.commits) > 0; {
 		commit := <-c.commits
-		for _, s := range commit {
-			c.saved[s.Log] += s.Frames
-		}
+		c.note(commit)
 		commits = append(commits, commit)
 	}
 	return commits
@@ -537,4 +541,20 @@ func TestPeekSeesWhatIsOnlyInTheJournal(t *testing.T) {
 	if found, err := Peek(dir, edgeLog); err != nil || !sameFrames(found.Frames, c.given[edgeLog]) {
 		t.Errorf("it found %d of %d frames: %v", len(found.Frames), len(c.given[edgeLog]), err)
 	}
+}
+
+func TestAFeignedPowerLossInACheckpointTakesNothingThatWasSynced(t *testing.T) {
+	r := newRig(t, 1).withJournal(ringBlocks).roomy()
+	r.give(100, false, false)
+	r.syncOnly()
+	if err := r.journal.settle(); err != nil {
+		t.Fatal(err)
+	}
+	r.give(100, false, false)
+	r.syncOnly()
+	r.fs.find(r.w.current().path).dirty[0] = true // The next checkpoint has begun to write.
+	if err := dropUnsynced(r.fs, "logs"); err != nil {
+		t.Fatal(err)
+	}
+	r.mustOpen()
 }

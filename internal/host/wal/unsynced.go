@@ -11,10 +11,14 @@ import (
 func DropUnsynced(dir string) error { return dropUnsynced(osFileSystem{}, dir) }
 
 func dropUnsynced(fsys fileSystem, dir string) error {
+	j := newJournal(fsys, filepath.Clean(dir), fullScale) // What it has shows more pieces to be synced, and a start writes that again.
+	if _, err := j.load(); err != nil {
+		return err
+	}
 	names, err := fsys.List(dir)
 	for _, name := range names {
 		if _, isLog := parseName(name); isLog {
-			err = errors.Join(err, newWriter(fsys, filepath.Join(dir, name)).dropUnsynced())
+			err = errors.Join(err, newWriter(paidUp{fsys, j}, filepath.Join(dir, name)).dropUnsynced())
 		}
 	}
 	return unlessMissing(err)

@@ -20,7 +20,7 @@ const (
 // Disk is a machine's data folder.
 type Disk struct {
 	machine *Machine
-	logs    []*log // sorted by id
+	logs    []*log  // sorted by id
 	commit  *commit // It is nil unless the journal is making one.
 	health  Health
 	origin  disk.Origin
