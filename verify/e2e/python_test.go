@@ -132,7 +132,6 @@ func TestThePythonCallerFollowsNoRedirect(t *testing.T) {
 	}
 }
 
-
 // pythonAnswer shows a reservation, as admitted or as standing.
 func pythonAnswer(as string, kbps, nanos int, left string) string {
 	return fmt.Sprintf(`{%q:{"path":"p","group":"","kbps":%d,"expiresAt":"2030-05-01T12:00:00.%09dZ"},"expiresIn":%q}`, as, kbps, nanos, left)

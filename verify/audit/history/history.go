@@ -250,6 +250,7 @@ type Record struct {
 	Ops       []Op
 	Listings  []Listing
 	Feeds     []Feed
+	Wishes    []Wish
 	Knocks    []Knock
 	Exchanges []Exchange
 	Aborts    []Abort

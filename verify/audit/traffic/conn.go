@@ -120,6 +120,8 @@ func (c *conn) unary(ctx context.Context, op *pb.Operation) (*pb.Result, error) 
 	switch call := op.GetCall().(type) {
 	case *pb.Operation_Reserve:
 		return decided(c.admission.Reserve(ctx, call.Reserve))
+	case *pb.Operation_Ensure:
+		return c.ensure(ctx, call.Ensure)
 	case *pb.Operation_Extend:
 		return decided(c.admission.Extend(ctx, call.Extend))
 	case *pb.Operation_Modify:

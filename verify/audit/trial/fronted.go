@@ -12,7 +12,8 @@ import (
 
 var (
 	tenantEvidence  = []string{verdict.Namesakes, verdict.Intrusions, verdict.BarredClasses, verdict.BarredPaths, verdict.LastHops, verdict.TenantListings, verdict.TenantEvents, verdict.FullTenants, verdict.FullOwners}
-	gatewayEvidence = []string{verdict.Failovers, verdict.Searches, verdict.Passes, verdict.Barred, verdict.Returns}
+	gatewayEvidence = []string{verdict.Failovers, verdict.Searches, verdict.Passes, verdict.Barred, verdict.Returns,
+		verdict.Ensured, verdict.LateWishes, verdict.StandingTerms, verdict.ReusedIDs}
 )
 
 // fronted are the trials of tenants, atomic batches, gateways, the export and giving way.
@@ -79,6 +80,7 @@ var fronted = []Trial{
 	{Name: "gateways", gateways: true, machines: true, rich: true, byHand: true, keeps: true, maxTTL: longTTL,
 		Needs: append(gatewayEvidence, verdict.ReadsAfterCrash, verdict.KeptReads), script: func(s *stage) {
 			s.View()
+			s.Zap()
 			s.must(s.Search())
 			s.wait(settle)
 			s.gatewayDown(0, syscall.SIGKILL, func() { s.wait(1) })
@@ -147,6 +149,7 @@ var fronted = []Trial{
 	{Name: "medley", tenants: true, gateways: true, rich: true, byHand: true, keeps: true,
 		Needs: slices.Concat(tenantEvidence, gatewayEvidence, []string{verdict.UnansweredBatches, verdict.Exported}), script: func(s *stage) {
 			s.View()
+			s.Zap()
 			s.Bundle()
 			s.must(s.Search())
 			s.export()

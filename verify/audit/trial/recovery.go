@@ -12,7 +12,8 @@ import (
 // recovered are the trials of what a break restores, and of restarts that must be none.
 var recovered = []Trial{
 	{Name: "tails", machines: true, rich: true, keeps: true, maxTTL: longTTL,
-		Needs: []string{verdict.Tails, verdict.LostRevisions, verdict.Readmits, verdict.RestoredEvents, verdict.LostCursors, verdict.KeptReads}, script: func(s *stage) {
+		Needs: []string{verdict.Tails, verdict.LostRevisions, verdict.Readmits, verdict.RestoredEvents, verdict.LostCursors, verdict.KeptReads, verdict.ForgottenTails}, script: func(s *stage) {
+			s.Zap()
 			s.cutAround("south-1", func() { s.wait(1.5); s.wipe("south-1") })
 			s.wait(2)
 			s.endFence("south-1")

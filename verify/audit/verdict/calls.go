@@ -23,9 +23,9 @@ func callEdges(exchanges []history.Exchange) map[string]string {
 	return edges
 }
 
-// isGateways reports whether an id is a viewer's, or that of a call which a peer asked for at the edge.
+// isGateways reports whether an id has no Op: it is a viewer's, a box's, or that of a call which a peer asked for at the edge.
 func (j *judge) isGateways(edge, id string) bool {
-	return history.IsViewer(id) || j.callEdges[id] == edge
+	return history.IsViewer(id) || history.IsBox(id) || j.callEdges[id] == edge
 }
 
 // phoneCall is all that a peer knows of one session.

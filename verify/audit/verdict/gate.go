@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -60,9 +61,9 @@ func (j *judge) checkGate() {
 	}
 }
 
-// checkPieces adds up what the gates let through, whatever was booked. A piece may flow at its rate for half a ttl, and a viewer takes one at a time.
+// checkPieces adds up what the gates let through, whatever was booked, and what the boxes were admitted. A piece may flow at its rate for half a ttl, and a viewer takes one at a time.
 func (j *judge) checkPieces() {
-	pieces := map[string][]hold{}
+	pieces := maps.Clone(j.watching)
 	for _, k := range j.Knocks {
 		for _, link := range j.Network.Route(k.Edge, k.Asked.Path) {
 			if k.Status == http.StatusNoContent {
@@ -72,7 +73,7 @@ func (j *judge) checkPieces() {
 	}
 	for link, flowing := range pieces {
 		if top := sum(slices.Concat(flowing, j.holds[link]), whenLive).peak(span{0, history.Never}); top.kbps > j.Network.Links[link].Capacity {
-			j.violate(Overbooked, "%s carried %d kbps with the pieces that the gates let through at %v", link, top.kbps, top.at)
+			j.violate(Overbooked, "%s carried %d kbps with the boxes, and the pieces that the gates let through, at %v", link, top.kbps, top.at)
 		}
 	}
 }

@@ -180,6 +180,7 @@ type judge struct {
 	Verdict
 	byEdge      map[string][]*history.Op // in the order sent
 	holds       map[string][]hold        // by link
+	watching    map[string][]hold        // by link: what Ensure has admitted
 	allotted    map[allowance]level      // what each may be counted as holding
 	losses      []*loss
 	plans       []plan
@@ -196,7 +197,7 @@ type judge struct {
 func Judge(r *history.Record, needs ...string) Verdict {
 	j := &judge{
 		Record: r, Verdict: Verdict{Violations: map[Name][]string{}, Evidence: map[string]int{}}, callEdges: callEdges(r.Exchanges),
-		byEdge: map[string][]*history.Op{}, holds: map[string][]hold{}, overdue: map[string][]span{}, lesser: map[string][]*history.Op{},
+		byEdge: map[string][]*history.Op{}, holds: map[string][]hold{}, watching: map[string][]hold{}, overdue: map[string][]span{}, lesser: map[string][]*history.Op{},
 	}
 	slices.SortStableFunc(r.Ops, func(a, b history.Op) int { return cmp.Compare(a.Sent, b.Sent) })
 	slices.SortStableFunc(r.Faults, func(a, b history.Fault) int { return cmp.Compare(a.Start, b.Start) })
@@ -217,6 +218,7 @@ func Judge(r *history.Record, needs ...string) Verdict {
 	j.checkScopes()
 	j.checkLimits()
 	j.checkBundles()
+	j.checkWishes()
 	j.checkGate()
 	j.checkPieces()
 	j.checkCalls()
