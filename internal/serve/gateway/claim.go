@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
@@ -24,10 +23,12 @@ const longestClaimed = call.DeadTime - 2*gatePatience
 // An Ensure alone would be renewed by each later request, with a write to the disk. So the same step gives the id a higher sequence, which
 // outdates them. That is the time, so that a claim which is still on its way from before the id was forgotten changes nothing either.
 func (v *viewer) claim(ctx context.Context, above uint64) (*v1.Result, error) {
-	first := &v1.EnsureRequest{Id: v.id, Sequence: above + 1, Path: v.path, Kbps: v.kbps, Class: v.class, Owner: v.owner, Ttl: durationpb.New(v.ttl), Wait: v.wait()}
-	second := proto.CloneOf(first)
-	second.Sequence = max(first.Sequence+1, uint64(time.Now().UnixMilli()))
-	both := &v1.BatchRequest{Atomic: true, Operations: []*v1.Operation{{Call: &v1.Operation_Ensure{Ensure: first}}, {Call: &v1.Operation_Ensure{Ensure: second}}}}
+	ttl, wait := durationpb.New(v.ttl), v.wait()
+	ensure := func(sequence uint64) *v1.Operation {
+		r := &v1.EnsureRequest{Id: v.id, Sequence: sequence, Path: v.path, Kbps: v.kbps, Class: v.class, Owner: v.owner, Ttl: ttl, Wait: wait}
+		return &v1.Operation{Call: &v1.Operation_Ensure{Ensure: r}}
+	}
+	both := &v1.BatchRequest{Atomic: true, Operations: []*v1.Operation{ensure(above + 1), ensure(max(above+2, uint64(time.Now().UnixMilli())))}}
 	sent, answer := stopwatch.Now(), new(v1.BatchResponse)
 	if err := v.edge.Invoke(ctx, v1.AdmissionService_Batch_FullMethodName, both, answer); err != nil {
 		return nil, err
