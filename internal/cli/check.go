@@ -27,7 +27,8 @@ func newCheckCommand() *cobra.Command {
 		Use:   "check FILE",
 		Short: "Validate a topology or a workload folder, and list its thin links",
 		Long: `Validate a topology file, or a whole workload folder. It exits with 1 if that is bad, or if a node
-would need more than --memory. It also says when a network should have steward machines, and how many.
+would need more than --memory. It also says when a network should have steward machines, and how many,
+and for how long a dark edge would keep its quota.
 
 Headroom promises to reject a request only if a link on its path is at least 95% reserved.
 On a thin link the last 5% is too small for every sharing edge to keep two of the largest
@@ -85,6 +86,7 @@ type checkSummary struct {
 	Thin     []checkThin    `json:"thin_links"` // The thinnest comes first.
 
 	spread string
+	freeze string
 	naming error
 }
 
@@ -115,6 +117,7 @@ func checkInput(path string, largest unit.Kbps, memory int64) (checkResult, erro
 	s := &checkSummary{Edges: len(t.Edges), Regions: len(t.Regions()), Links: len(t.Links), Thin: []checkThin{}}
 	s.Stewards, s.Advised = len(t.Stewards), topology.StewardMachinesFor(len(t.Edges))
 	s.Neediest, s.Memory, s.spread = neediest.Name, placement.MiB(needs), spreadAdvice(t)
+	s.freeze = freezeAdvice(t)
 	s.naming = t.CheckNewNames(nil)
 	for _, e := range t.Edges {
 		s.Paths += len(e.Paths)
@@ -167,6 +170,7 @@ func (s *checkSummary) print(out io.Writer, path string) error {
 	if w := s.Workload; w != nil {
 		fmt.Fprintf(out, "Standing rows: %d, timed rows: %d over %.1f s, events: %d.\n", w.Standing, w.Timed, w.Seconds, w.Events)
 	}
+	fmt.Fprint(out, s.freeze)
 	if s.naming != nil {
 		fmt.Fprintf(out, "Warning: %v.\n", s.naming)
 	}

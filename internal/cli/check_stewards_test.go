@@ -19,7 +19,7 @@ func fleetText(edges int, head string, machines ...string) string {
 		}
 		fmt.Fprintf(&stewards, "  - {id: s%d, region: %s}\n", i, region)
 	}
-	return "max_ttl: 1h\n" + head + stewards.String() + "links:\n" + links.String() + "edges:\n" + nodes.String()
+	return "max_ttl: 90s\n" + head + stewards.String() + "links:\n" + links.String() + "edges:\n" + nodes.String()
 }
 
 func TestCheckAdvisesOnStewardMachines(t *testing.T) {

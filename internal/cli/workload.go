@@ -28,7 +28,7 @@ func (f *workloadFlags) register(cmd *cobra.Command) {
 	flags.DurationVar(&f.wait, "wait", 0, "make that retry at once, with this as its wait, and keep what it admits unless --retries says probe")
 	flags.BoolVar(&f.outage, "outage", false, "at the peak, kill a tenth of the edges and a steward machine, and cut one more edge off")
 	f.options.AddFlags(flags)
-	for _, name := range []string{"scenario", "edges", "links", "stewards", "rate", "duration", "hold", "skew", "faults"} {
+	for _, name := range []string{"scenario", "edges", "links", "stewards", "rate", "duration", "hold", "skew", "faults", "short-ttl"} {
 		cmd.MarkFlagsMutuallyExclusive("workload", name)
 	}
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("scenario", cobra.FixedCompletions(scenario.Names(), cobra.ShellCompDirectiveNoFileComp)))

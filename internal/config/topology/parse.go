@@ -124,7 +124,7 @@ func (p *parser) file(root *node) {
 
 // These optional keys are the same in a topology and in an inventory.
 var (
-	sharedKeys = []string{"lease", "wait", "trust_disk", "trust_rtc", "trust_sync", "copy_size", "classes", "stewards", "tenants", "owner_limit"}
+	sharedKeys = []string{"lease", "short_ttl", "wait", "trust_disk", "trust_rtc", "trust_sync", "copy_size", "classes", "stewards", "tenants", "owner_limit"}
 	edgeKeys   = []string{"region", "peer", "api", "trust_disk", "trust_rtc", "trust_sync", "steward", "labels", "subscribers"}
 	linkKeys   = []string{"was", "up_to", "labels"}
 )
@@ -132,6 +132,9 @@ var (
 func (p *parser) settings(f map[string]*node) {
 	p.out.MaxTTL = p.duration(f["max_ttl"], "max_ttl")
 	p.out.Lease = cmp.Or(p.duration(f["lease"], "lease"), DefaultLease)
+	if p.out.ShortTTL = p.duration(f["short_ttl"], "short_ttl"); p.out.ShortTTL >= p.out.MaxTTL && p.out.MaxTTL > 0 {
+		p.fail(f["short_ttl"], "short_ttl: %s is not below max_ttl, so it would free nothing sooner; lower it, or leave the key out", FormatDuration(p.out.ShortTTL))
+	}
 	p.out.TrustDisk, p.out.TrustRTC = p.trust(f["trust_disk"], "trust_disk"), p.trust(f["trust_rtc"], "trust_rtc")
 	p.out.TrustSync = p.trust(f["trust_sync"], "trust_sync")
 	p.out.Wait = p.wait(f["wait"])

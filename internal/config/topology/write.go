@@ -141,6 +141,9 @@ func (t *Topology) settingsNode() *yaml.Node {
 	root := &yaml.Node{Kind: yaml.MappingNode}
 	setText(root, "max_ttl", FormatDuration(t.MaxTTL))
 	setText(root, "lease", FormatDuration(t.Lease))
+	if t.ShortTTL > 0 {
+		setText(root, "short_ttl", FormatDuration(t.ShortTTL))
+	}
 	if t.Wait > 0 {
 		setText(root, "wait", FormatDuration(t.Wait))
 	}

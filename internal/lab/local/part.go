@@ -62,6 +62,8 @@ func madeFor(p *plan.Plan, t *topology.Topology) error {
 		return fmt.Errorf("they have %d edges and %d links, and it has %d and %d", len(has.Edges), len(has.Links), len(t.Edges), len(t.Links))
 	case has.MaxTTL != t.MaxTTL || has.Lease != t.Lease:
 		return fmt.Errorf("their max_ttl and lease are %v and %v, and its are %v and %v", has.MaxTTL, has.Lease, t.MaxTTL, t.Lease)
+	case has.ShortTTL != t.ShortTTL:
+		return fmt.Errorf("their short_ttl is %v, and its is %v", has.ShortTTL, t.ShortTTL)
 	}
 	for i, want := range t.Links {
 		if got := has.Links[i]; got.ID != want.ID || got.Capacity != want.Capacity {

@@ -29,6 +29,7 @@ type Options struct {
 	Duration time.Duration
 	Hold     time.Duration // the mean time until a release; about Rate times Hold reservations stand
 	Skew     float64       // Zipf exponent of the edges' shares of the rate
+	ShortTTL time.Duration // the topology's, or zero
 	Seed     uint64
 	Faults   bool // the faults of the scenario of that name are added
 }
@@ -70,6 +71,7 @@ func (o *Options) AddFlags(f *pflag.FlagSet) {
 		return err
 	})
 	f.BoolVar(&o.Faults, "faults", o.Faults, "add the kills, pauses, cut and lost disks of the scenario 'faults'; the default length is then 60s")
+	f.DurationVar(&o.ShortTTL, "short-ttl", o.ShortTTL, "give the scenario's topology this short_ttl")
 	f.Uint64Var(&o.Seed, "seed", o.Seed, "seed of the scenario's network and requests")
 }
 
@@ -93,6 +95,7 @@ func (o Options) check(k kind) error {
 		within("rate", o.Rate, 1, maxRate),
 		within("duration", o.Duration, minDuration, maxDuration),
 		within("hold", o.Hold, minHold, maxHold),
+		within("short-ttl", o.ShortTTL, 0, maxTTL-time.Second),
 		within("skew", o.Skew, 0, maxSkew))
 }
 
@@ -144,10 +147,13 @@ func New(name string, o Options) (*workload.Workload, error) {
 		b.addFaults()
 	}
 	w, err := b.workload(k.name)
-	if err == nil && len(w.Topology.Classes) > 0 {
+	if err != nil {
+		return nil, err
+	}
+	if w.Topology.ShortTTL = o.ShortTTL; len(w.Topology.Classes) > 0 {
 		b.addTerms(w)
 	}
-	return w, err
+	return w, nil
 }
 
 type kind struct {

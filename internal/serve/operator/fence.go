@@ -80,7 +80,7 @@ func describeFences(out *v1.GetEdgeResponse, fences []view.Fence, now unit.Time)
 	var lastHeard, until unit.Time
 	for _, f := range fences {
 		lastHeard, until = max(lastHeard, f.LastHeard), max(until, f.Until)
-		out.Fences = append(out.Fences, &v1.Fence{Name: fenceName(f.Name), LastHeard: timestamp(f.LastHeard), Until: timestamp(f.Until), Earlier: f.Earlier, RestoredTo: timestamp(f.RestoredTo)})
+		out.Fences = append(out.Fences, &v1.Fence{Name: fenceName(f.Name), LastHeard: timestamp(f.LastHeard), Until: timestamp(f.Until), ShrinksAt: timestamp(f.Soon), Earlier: f.Earlier, RestoredTo: timestamp(f.RestoredTo)})
 		if f.Leased > 0 {
 			out.Fences[len(out.Fences)-1].LeasedUntil = timestamp(now.Add(f.Leased))
 		}

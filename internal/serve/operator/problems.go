@@ -24,7 +24,7 @@ func findProblems(c *v1.GetClusterResponse, more ...edgeProblem) (problems []*v1
 	unsure := slices.ContainsFunc(c.Stewards, func(s *v1.Steward) bool { return s.Leader == "" })
 	for _, kind := range slices.Concat(waitProblems(c), silentProblems(unsure), more, edgeProblems, []edgeProblem{overdueProblem(c)}, machineProblems) {
 		var names []string
-		var horizon time.Time
+		var horizon, short time.Time
 		for _, e := range c.Edges {
 			if e.StewardMachine != kind.machines || !kind.has(e) {
 				continue
@@ -33,6 +33,9 @@ func findProblems(c *v1.GetClusterResponse, more ...edgeProblem) (problems []*v1
 			if e.Horizon.AsTime().After(horizon) && e.QuotaKbps > 0 {
 				horizon = e.Horizon.AsTime()
 			}
+			if e.ShortHorizon.AsTime().After(short) && e.ShortHorizon != nil && e.QuotaKbps > 0 {
+				short = e.ShortHorizon.AsTime()
+			}
 		}
 		if len(names) == 0 {
 			continue
@@ -40,13 +43,20 @@ func findProblems(c *v1.GetClusterResponse, more ...edgeProblem) (problems []*v1
 		names = slices.Compact(names) // A draining node may be listed twice.
 		problem := &v1.Problem{Text: kind.text + ": " + placement.SomeOf(names) + ". " + kind.cost, Remedy: kind.remedy(names), Critical: kind.critical, AllNamed: slices.Concat(ifCutShort(names), kind.alsoNamed)}
 		if kind.freezes && !horizon.IsZero() {
-			problem.Text += " It returns by itself soon after " + horizon.Format(time.RFC3339) + "."
+			problem.Text += " " + whenQuotaReturns(short, horizon)
 		}
 		problems = append(problems, problem)
 	}
 	problems = append(problems, linkProblems(c.Links)...)
 	slices.SortStableFunc(problems, func(a, b *v1.Problem) int { return falseLast(a.Critical) - falseLast(b.Critical) })
 	return problems
+}
+
+func whenQuotaReturns(short, last time.Time) string {
+	if short.IsZero() {
+		return "It returns by itself soon after " + last.Format(time.RFC3339) + "."
+	}
+	return "The slack and the room of short sessions return by themselves soon after " + short.Format(time.RFC3339) + ", and the rest after " + last.Format(time.RFC3339) + "."
 }
 
 // ifCutShort returns the names of which a problem's text has only some, or else nil.

@@ -17,7 +17,7 @@ import (
 type standing struct {
 	view.Condition
 	quota                   unit.Kbps
-	horizon                 unit.Time
+	horizon, soon           unit.Time
 	accounts, closed        int
 	fenced, silent, awaited bool
 	silentFor               time.Duration
@@ -75,7 +75,7 @@ func (s *standing) add(e view.Standing) {
 		s.closed++
 	}
 	s.quota += e.Quota
-	s.horizon = max(s.horizon, e.Horizon)
+	s.horizon, s.soon = max(s.horizon, e.Horizon), max(s.soon, e.Soon)
 	s.fenced = s.fenced || e.Fenced
 	s.silent = s.silent || e.Silent
 	if e.SilentFor > 0 {
@@ -148,7 +148,7 @@ func (s *standing) describe(p *plan.Plan, id unit.NodeID, now time.Time) *v1.Edg
 	n := &p.Nodes[id]
 	out := &v1.EdgeSummary{
 		Id: n.Name, Region: n.Region, Labels: describeLabels(n.Labels), Health: s.health(n), Version: s.Release,
-		QuotaKbps: float64(s.quota), Fenced: s.fenced, Awaited: s.awaited, Horizon: timestamp(s.horizon), Rejects: describeRejects(s.Rejects),
+		QuotaKbps: float64(s.quota), Fenced: s.fenced, Awaited: s.awaited, Horizon: timestamp(s.horizon), ShortHorizon: timestamp(s.soon), Rejects: describeRejects(s.Rejects),
 		StewardMachine: n.StewardMachine, Unasked: s.isUnclear() && !s.asked, Forfeited: s.forfeited && s.holdsNothing(),
 	}
 	if s.Release != "" && !n.StewardMachine { // Such a machine has no quota to fence.

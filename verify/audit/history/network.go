@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -11,8 +12,10 @@ import (
 // Network is the topology under test.
 type Network struct {
 	MaxTTL, Lease time.Duration
-	Links         map[string]Link
-	Edges         []Edge
+	// ShortTTL is the topology's short_ttl, or zero.
+	ShortTTL time.Duration
+	Links    map[string]Link
+	Edges    []Edge
 	// UpTo is the percentage of every link that the class Ordinary may hold. Zero means no classes.
 	UpTo Kbps
 	// Protect gives, by name, the links that protect each edge's path of that name.
@@ -85,6 +88,9 @@ type Edge struct {
 
 // Reach is the longest that a silent edge's quota may stay out of use.
 func (n Network) Reach() time.Duration { return n.MaxTTL + n.Lease }
+
+// ShortReach is the longest that it may keep its slack and the room of its short reservations.
+func (n Network) ShortReach() time.Duration { return cmp.Or(n.ShortTTL, n.MaxTTL) + n.Lease }
 
 // Route gives the links of an edge's path.
 func (n Network) Route(edge, path string) []string {
@@ -196,6 +202,9 @@ func (n Network) Topology() ([]byte, error) {
 	}
 	if n.Stewards != nil {
 		file["stewards"] = n.Stewards
+	}
+	if n.ShortTTL != 0 {
+		file["short_ttl"] = n.ShortTTL.String()
 	}
 	if n.Wait != 0 {
 		file["wait"] = n.Wait.String()

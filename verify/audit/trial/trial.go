@@ -22,6 +22,7 @@ type Trial struct {
 	// Needs are the kinds of evidence, beyond the usual, without which a pass would be empty.
 	Needs     []string
 	maxTTL    time.Duration // zero for the network's own
+	shortTTL  time.Duration // zero for none
 	lease     time.Duration // likewise
 	edges     int           // zero for nine, or else two or three
 	byHand    bool          // the network has the link history.ByHand
@@ -62,6 +63,7 @@ func (t Trial) network() history.Network {
 		network = traffic.WithByHand(network)
 	}
 	network.MaxTTL = max(network.MaxTTL, t.maxTTL)
+	network.ShortTTL = t.shortTTL
 	if t.spare {
 		network.Links[spareLink] = history.Link{Capacity: spareCapacity}
 	}

@@ -41,6 +41,7 @@ func (j *judge) checkLinks() {
 
 // checkFrozen: what was live on the fault's edges as they fell silent was their quota. Nobody may
 // use it until they report or their horizon has passed, even though those reservations end sooner.
+// Under short_ttl that holds for all of it until the short horizon, and for what outlasts that until the other.
 func (j *judge) checkFrozen(link string, f history.Fault) {
 	frozen := span{f.Began, f.Ending}
 	old := func(h hold) bool { return f.Hits(h.edge) }
@@ -65,10 +66,22 @@ func (j *judge) checkFrozen(link string, f history.Fault) {
 		}
 		rest = append(rest, h)
 	}
-	quota := sum(theirs, whenLive).peak(span{f.Start, f.Start}).kbps
+	horizon := history.Never
 	for edge := range holders {
-		frozen.to = min(frozen.to, j.lastStatus(edge, f.Began).Horizons[link])
+		horizon = min(horizon, j.lastStatus(edge, f.Began).Horizons[link])
 	}
+	frozen.to = min(frozen.to, horizon)
+	if j.Network.ShortTTL > 0 {
+		short := horizon - j.Network.Reach() + j.Network.ShortReach()
+		j.checkUnused(link, f, theirs, rest, span{frozen.from, min(frozen.to, short)})
+		theirs = liveAfter(theirs, f.Began+j.Network.ShortReach()+backupLag) // The short horizon is no later.
+	}
+	j.checkUnused(link, f, theirs, rest, frozen)
+}
+
+// checkUnused wants the rest to leave room for what some holds had live as a fault began.
+func (j *judge) checkUnused(link string, f history.Fault, theirs, rest []hold, frozen span) {
+	quota := sum(theirs, whenLive).peak(span{f.Start, f.Start}).kbps
 	if quota == 0 || frozen.from >= frozen.to {
 		return
 	}

@@ -21,7 +21,7 @@ func (j *judge) settled(op *history.Op) bool {
 		if makesFence(f) && op.Sent < j.fenceEnds(f)+recovery {
 			return false
 		}
-		reclaimed := len(f.Edges) == 1 && f.Silences() && !f.Hits(op.Edge) && op.Sent > f.Began+j.Network.Reach()+recovery && op.Done < f.Ending
+		reclaimed := len(f.Edges) == 1 && f.Silences() && !f.Hits(op.Edge) && op.Sent > f.Began+j.Network.ShortReach()+recovery && op.Done < f.Ending
 		if op.Sent < f.Ended+recovery && !reclaimed {
 			return false
 		}

@@ -176,6 +176,7 @@ func (j *judge) checkFault(f history.Fault) {
 	if f.Stops() && f.Edges != nil {
 		j.checkRest(f)
 	}
+	j.checkDarkRoom(f)
 	if outage, ok := j.regionOutageAround(f); ok {
 		j.Evidence[RestartsInOutage]++
 		j.checkResumes(f, "local")

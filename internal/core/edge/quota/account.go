@@ -27,6 +27,7 @@ type account struct {
 	heardAt  unit.Mono
 
 	checkedIn bool
+	rejoins   bool // It goes on spending an epoch that a short deadline has ended, until it has checked in again.
 	answered  bool // The steward has answered the first report.
 	stocked   bool // It has also stated each share that is in use, which may take many pages.
 	epoch     unit.Epoch
@@ -81,7 +82,7 @@ func (a *account) refound(c contact.Contact) {
 func (a *account) enter(epoch unit.Epoch) {
 	a.epoch, a.checkedIn, a.horizon, a.lease = epoch, false, 0, lease{}
 	a.promise.until, a.promise.lastsTo = 0, 0
-	a.fences, a.soon = fenceList{}, shortHorizon{}
+	a.fences, a.soon, a.rejoins = fenceList{}, shortHorizon{}, false
 	for _, s := range a.shares {
 		s.granted, s.returned, s.sent, s.draining, s.gauge = 0, 0, 0, false, policy.Estimator{}
 		s.inherits, s.stated, s.overfull, s.renewals, s.long = false, false, false, nil, nil
@@ -258,7 +259,7 @@ func (q *Accounts) PutOff(m *wire.Statement) {
 
 func (q *Accounts) hearStatement(from unit.NodeID, m *wire.Statement) {
 	a := q.account(m.Group)
-	if a == nil || m.Run != q.head().Run || m.Epoch < a.epoch || m.Term < a.Term {
+	if a == nil || m.Run != q.head().Run || m.Epoch < a.epoch || m.Epoch == a.epoch && a.rejoins || m.Term < a.Term {
 		return
 	}
 	q.bearWitness(record.Witness{Group: a.Group, Last: m.Witness})

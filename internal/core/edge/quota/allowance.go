@@ -100,7 +100,7 @@ func (q *Accounts) AskAllowance(s *Share, more unit.Kbps) *call.Answer {
 	case !s.Sorted():
 		return s.Rejection(call.CatchingUp, RetrySoon)
 	case s.long != nil:
-		s.long.margin.refused.add(now, max(more, 1))
+		s.long.margin.refuse(now, more)
 		q.Touch(s)
 	}
 	if s.account.end.Silent(now) {
@@ -141,18 +141,22 @@ func (q *Accounts) reviewAllowance(now unit.Mono, s *Share) unit.Mono {
 	l := s.long
 	use, has := q.LongUse(s), l.wanted().Kbps()
 	band, next := l.margin.band(now, s.Capacity-use, s.Capacity, s.sharers)
-	switch idle := min(has, s.quota()) - use; {
+	idle, pause := min(has, s.quota())-use, q.plan.Renewal()
+	if idle > band.most {
+		pause = min(pause, trimPause)
+	}
+	switch {
 	case has < use+band.least:
-		l.asked = l.wanted().Raised + use + band.aim - has
+		l.asked = l.wanted().Raised + use + band.high - has
 		s.mention(false)
 		a.urgent = true // The line is not, since it asks for no quota.
 	case idle <= band.loose, l.asked > l.totals.Raised, a.soon.at >= a.horizon:
-	case idle <= band.most && now < l.margin.trimAt:
-		next = min(next, l.margin.trimAt)
+	case now < l.margin.trimmedAt.Add(pause):
+		next = min(next, l.margin.trimmedAt.Add(pause))
 	default:
-		l.totals.Lowered += has - use - band.aim
+		l.totals.Lowered += has - use - band.low
 		q.logFirst(s)
-		l.margin.trimAt = now.Add(q.plan.Renewal())
+		l.margin.trimmedAt = now
 		a.gate = max(a.gate, q.log.Latest())
 		if idle > band.most { // Otherwise it waits for the next renewal, unless a line leaves anyway.
 			s.mention(false)
@@ -182,6 +186,13 @@ func (q *Accounts) moveSoon(a *account, to unit.Time) {
 		q.sums.BeginLong()
 	}
 	a.soon.at = max(a.soon.at, to)
+}
+
+// keepsAllowance reports whether a standing shows only that the short deadline has ended the account's epoch. The steward then still holds
+// all that the edge could spend had it not heard, so the edge need not stop for the round trip of its check-in.
+func (q *Accounts) keepsAllowance(a *account, m *wire.Standing) bool {
+	shrank := a.checkedIn && !m.Open && m.Horizon < a.horizon && a.soon.at != 0 && q.clock.Trusted() && q.clock.Earliest() > a.soon.at
+	return (shrank || a.rejoins) && m.Epoch == a.epoch+1 && m.Mark.Run == q.head().Run && !m.Forfeited
 }
 
 // keptUntil is the time before which the steward has freed none of the account's quota.

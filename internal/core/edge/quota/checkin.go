@@ -42,7 +42,10 @@ func (q *Accounts) hearStanding(from unit.NodeID, m *wire.Standing) {
 	if m.Epoch < a.epoch {
 		a.outbox = nil // As after a crash, no report must count under a number that is used again.
 	}
-	if m.Epoch != a.epoch {
+	switch {
+	case q.keepsAllowance(a, m):
+		a.rejoins, a.checkedIn, a.lease = true, false, lease{}
+	case m.Epoch != a.epoch:
 		a.enter(m.Epoch)
 	}
 	a.wake = 0

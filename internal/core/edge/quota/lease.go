@@ -27,7 +27,7 @@ func (l lease) lasts() bool { return l.until != 0 && l.clock.Now() < l.until }
 // Spendable reports whether the share's quota is known to be the edge's.
 func (s *Share) Spendable() bool { return s.account != nil && s.account.spendable() }
 
-func (a *account) spendable() bool { return a.checkedIn || a.lease.lasts() }
+func (a *account) spendable() bool { return a.checkedIn || a.rejoins || a.lease.lasts() }
 
 // hearLease takes that of a statement which is the latest, and so was made after the edge asked.
 func (q *Accounts) hearLease(a *account, m *wire.Statement) {

@@ -10,17 +10,28 @@ import (
 // margin chooses how far an allowance lies above the long use. Too little rejects long requests falsely, and all of it stays frozen
 // for hours if the edge goes dark. Safety rests on none of this. journal/a-short-horizon.md has the measurements behind the figures.
 type margin struct {
-	largest, largestLong window // These have the highest rates.
-	risen, refused       window // These have sums of long use.
-	trimAt               unit.Mono
+	largest        window // It has the highest rate of any reservation.
+	lately, risen  window // These have the highest rise in long use, and the sum of the rises.
+	burst, refused window // These have the sums of what is happening now.
+	trimmedAt      unit.Mono
 }
 
 const (
-	// All edges' margins together are so much of a link while nothing is asked for. Only a refusal takes one edge's beyond so much of what its long use leaves.
+	// A margin is at most so much of what the edge's long use leaves of a link, unless the requests of the last moments need more.
+	// While nothing is asked for, all edges' margins together are so much of the link.
 	marginShare = 3 * plan.Percent
+	// On a link that the edge has to itself, a margin stands in the way of nobody but its own next incarnation.
+	soleMarginShare = 20 * plan.Percent
+	// An edge is ready for two requests of this rate before it has had any.
+	usualLargest = 25 * unit.Mbps
 
-	sizeSpan = 5 * time.Minute
-	riseSpan = time.Second
+	sizeSpan, lateSpan, burstSpan = 5 * time.Minute, 10 * time.Second, time.Second
+
+	// A margin outlasts so small a part of a burstSpan, which is several refills.
+	burstParts = 16
+
+	// So long at least lies between two lowerings that are worth a message.
+	trimPause = time.Second
 )
 
 // window is a figure for the present span of time and the one before.
@@ -38,13 +49,13 @@ func (w *window) roll(now unit.Mono, span time.Duration) {
 	}
 }
 
-func (w *window) add(now unit.Mono, kbps unit.Kbps) {
-	w.roll(now, riseSpan)
+func (w *window) add(now unit.Mono, span time.Duration, kbps unit.Kbps) {
+	w.roll(now, span)
 	w.this += kbps
 }
 
-func (w *window) raise(now unit.Mono, kbps unit.Kbps) {
-	w.roll(now, sizeSpan)
+func (w *window) raise(now unit.Mono, span time.Duration, kbps unit.Kbps) {
+	w.roll(now, span)
 	w.this = max(w.this, kbps)
 }
 
@@ -59,26 +70,37 @@ func (w *window) read(now unit.Mono, span time.Duration, falls *unit.Mono) unit.
 }
 
 func (m *margin) note(now unit.Mono, rate, moreLong unit.Kbps) {
-	m.largest.raise(now, rate)
+	m.largest.raise(now, sizeSpan, rate)
 	if moreLong > 0 {
-		m.largestLong.raise(now, moreLong)
-		m.risen.add(now, moreLong)
+		m.lately.raise(now, lateSpan, moreLong)
+		m.risen.add(now, lateSpan, moreLong)
+		m.burst.add(now, burstSpan, moreLong)
 	}
 }
 
-// marginBand is where a margin should lie. Below least it is raised to aim. It is lowered to that now and then above loose, and at once above most.
-type marginBand struct{ least, aim, loose, most unit.Kbps }
+func (m *margin) refuse(now unit.Mono, moreLong unit.Kbps) {
+	m.refused.add(now, burstSpan, max(moreLong, 1))
+}
+
+// marginBand is where a margin should lie. Below least it is raised to high. It is lowered to low soon above most, and now and then above loose.
+type marginBand struct{ least, low, high, loose, most unit.Kbps }
 
 // band is told what the long use leaves of the capacity. It also returns when the band may fall.
 func (m *margin) band(now unit.Mono, left, capacity unit.Kbps, sharers int) (b marginBand, falls unit.Mono) {
 	falls = unit.Never
-	largest, largestLong := m.largest.read(now, sizeSpan, &falls), m.largestLong.read(now, sizeSpan, &falls)
-	risen, refused := m.risen.read(now, riseSpan, &falls), min(m.refused.read(now, riseSpan, &falls), capacity)
+	largest, lately, risen := m.largest.read(now, sizeSpan, &falls), m.lately.read(now, lateSpan, &falls), m.risen.read(now, lateSpan, &falls)
+	burst, refused := m.burst.read(now, burstSpan, &falls), min(m.refused.read(now, burstSpan, &falls), capacity)
+
 	bound := marginShare.Of(max(left, 0))
-	b.aim = min(max(marginShare.Of(capacity)/unit.Kbps(max(sharers, 1)), 2*largest+4*largestLong+2*risen), bound)
-	b.least = min(max(b.aim/2, 2*largestLong), b.aim)
-	b.least, b.aim = max(b.least, refused), max(b.aim, 2*refused)
-	b.most = b.aim + bound/3
-	b.loose = min(b.aim+b.aim/2, b.most)
+	ready := min(2*max(largest, usualLargest), bound)
+	b.high = min(max(marginShare.Of(capacity)/unit.Kbps(max(sharers, 1)), ready, 4*largest+risen), bound)
+	if sharers == 1 {
+		b.high = max(b.high, min(4*lately+risen, soleMarginShare.Of(capacity)))
+	}
+	b.least = max(b.high/3, min(2*largest, ready), min(4*lately, burst), burst/burstParts, refused)
+	b.high = max(b.high, b.least+min(lately, burst), 2*refused)
+	b.low = max((b.least+b.high)/2, ready)
+	b.most = b.high + max(bound, b.high)/3
+	b.loose = min(2*b.high, b.most)
 	return b, falls
 }

@@ -29,7 +29,7 @@ func (q *Accounts) Describe(v *view.Edge) {
 		}
 		v.EndingFences = v.EndingFences || q.ending(a) != nil
 		shown := view.Account{
-			Steward: a.Group.Steward, Leader: a.Leader, CheckedIn: a.checkedIn, Leased: !a.checkedIn && a.lease.lasts(), CutOff: a.end.Silent(q.clock.Mono()),
+			Steward: a.Group.Steward, Leader: a.Leader, CheckedIn: a.checkedIn, Leased: !a.checkedIn && a.spendable(), CutOff: a.end.Silent(q.clock.Mono()),
 			Epoch: a.epoch, Horizon: a.horizon, Soon: a.soon.at, Fenced: len(a.fences.list) > 0,
 		}
 		for _, s := range a.shares {

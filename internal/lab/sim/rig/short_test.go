@@ -1,6 +1,7 @@
 package rig_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -124,6 +125,29 @@ func TestACutOffEdgeStaysWithinItsAllowance(t *testing.T) {
 			})
 		})
 	}
+}
+
+// It hears that its epoch has ended, and cannot check in again.
+func TestAnEdgeThatOnlyHearsItsStewardGoesOnRenewingItsFilms(t *testing.T) {
+	shortScript(t, func(s *stage) {
+		edge, rival := s.cabinet()
+		last := s.request("home", film, filmTTL/2)
+		s.obtain(time.Second, "one more film", edge, last)
+		s.Run(3 * time.Second)
+		leader := s.leaderOf(north)
+		heal := s.Cut([]unit.NodeID{edge}, s.Others(edge, s.Plan().Nodes[edge].Peers[slices.IndexFunc(s.Plan().Nodes[edge].Peers, func(id unit.NodeID) bool { return id != leader })]))
+		s.ExpectRoomOfDark(rival, north, allFilms+film)
+		for n := range 2000 {
+			if n == 1000 {
+				s.pressLong(edge, "")
+				heal()
+			}
+			if a := s.ask(edge, call.Request{Op: call.Extend, ID: last.ID, TTL: filmTTL / 2}); a.Outcome != call.OK {
+				s.failf(refused, "renewal %d is answered %+v", n, a)
+			}
+			s.Run(2 * time.Millisecond)
+		}
+	})
 }
 
 func TestALostDisksFenceShrinks(t *testing.T) {
@@ -275,5 +299,19 @@ func TestADarkEdgesDetourShrinksWithItsQuota(t *testing.T) {
 		s.Run(shortTTL + shortLease + 2*time.Second)
 		s.settleDetours()
 		s.expectRoom(liveWest, unit.Gbps-silentUse, "past the short deadline")
+	})
+}
+
+// The edge has the quota, and had no way to know that so much of it would be wanted for long.
+func TestKnownIssueALargeLongRequestWaitsForItsAllowance(t *testing.T) {
+	knownIssue(t, shortNetwork(), func(s *stage) (broken bool) {
+		edge := s.bystander()
+		s.HangUp(s.OpenSession(edge, s.request("home", capacity/20, shortTTL)))
+		s.Run(100 * time.Millisecond)
+		r := s.request("home", capacity/20, filmTTL)
+		hasQuota := s.Share(edge, north).Quota >= r.Rate
+		broken = hasQuota && s.ask(edge, r).Reason == call.QuotaOnItsWay
+		s.obtain(100*time.Millisecond, "its retry is admitted", edge, r)
+		return broken
 	})
 }
