@@ -36,6 +36,7 @@ An entry that is **superseded** describes a design that is gone. One that is **p
 ### Recovery
 
 - [Models for deciding alone](models-for-deciding-alone.md): **not built yet**
+- [A short horizon](a-short-horizon.md)
 - [When is a node's data safe elsewhere?](safe-elsewhere.md)
 - [One journal for each node](one-journal.md)
 - [Two syncs again](two-syncs-again.md): **partly superseded** by [One journal for each node](one-journal.md)

@@ -23,7 +23,7 @@ func CheckMemory(n *plan.Node, needs, has int64) error {
 // Neediest returns the node of a new cluster that needs most memory before it holds any reservation, and how
 // many bytes. Placing the stewards would take many seconds in a large network, so it takes them to be spread evenly.
 func Neediest(t *topology.Topology) (node *plan.Node, bytes int64) {
-	d := newDraft(&plan.Plan{})
+	d := newDraft(&plan.Plan{Features: plan.SupportedFeatures})
 	if err := d.follow(t); err != nil {
 		panic(err) // As in Found.
 	}
