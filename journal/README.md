@@ -158,6 +158,7 @@ An entry that is **superseded** describes a design that is gone. One that is **p
 - [Driving the node on one core](one-core-scheduling.md)
 - [Chasing the tail on one busy core](busy-core.md)
 - [An edge's own path, beside a bare server](one-wake-up.md)
+- [Copies that wake nobody](copies-wake-nobody.md)
 - [The size of the core](the-size-of-the-core.md)
 - [Giving the edge's parts types of their own](parts-of-the-edge.md): **partly superseded** by [Continue or break](continue-or-break.md)
 

@@ -1,0 +1,71 @@
+# Copies that wake nobody
+
+## The problem
+
+Release 0.8.0 sends every frame to two backups at once, so that a lost disk loses only one trip's worth of answers. Each backup woke for it, stepped its node and synced. A trace of one edge on one core, among three that
+back each other up at 250 reserves a second, showed 25 context switches, 17 calls of `epoll` and 3.9 syncs for each of a client's 390 messages a second. Its own work needs about 7, 3 and 2. So two thirds of an edge's wake-ups were for other edges.
+
+A copy needs no haste at the backup. It is safe from the edge's lost disk as soon as it is in the backup's kernel, and it has 10 ms more to reach the backup's disk.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| Read the one connection late (`SO_RCVLOWAT`) | It would delay Raft, grants and the clock's pings, which share it. |
+| The same, with TCP's urgent byte on the messages that must not wait | Not built. A proxy may drop that byte, which would break TLS. |
+| Datagrams, with batches over TCP behind them | Built: [`experiments/lanes`](../experiments/lanes). The figures are below. |
+| **A lane:** a second TLS connection to the same port, for shipments and receipts | Chosen. |
+
+The edge writes to a lane from the step that has saved the frame, with no goroutine between. A write never waits: what the kernel has no room for goes to a spool, and later shipments queue as before.
+The backup **hushes** a busy lane with `SO_RCVLOWAT`, so that the kernel wakes nobody below 16 KiB. It **sweeps** its lanes at the end of each step that starts a sync, and the copies share that sync. A kernel timer sweeps after 5 ms without one.
+A lane that has been silent for 25 ms wakes the backup again, so an idle node has no timer running.
+
+Taking the socket out of our own `epoll` set would not have been enough. Go's poller has every socket too, and wakes for one that nobody is reading.
+
+## Lanes against datagrams
+
+This is the transport alone, with no node, between two network namespaces. One edge ships 390 frames of 100 bytes a second, and the backup syncs as often for itself. The program's own timers are taken off. It is one run, on a busy machine.
+
+| For each frame | One connection, as in 0.8.0 | Lane | Datagrams |
+| --- | --- | --- | --- |
+| The edge's CPU, µs | 46 | 38 | 29 |
+| The backup's CPU, µs | 49 | 36 | 20 |
+| The backup's wake-ups | 0.90 | 0.13 | 0.17 |
+
+Datagrams save about 50 µs of the 450 that a message costs an edge, with two backups, and mostly by having no acknowledgements. That version has no real key, does not find the path's MTU, and cannot tell that a network drops UDP.
+With those it would be a second transport, and a network that passes only TCP would still need the lane. I kept one.
+
+The same program looks 40 times a second at how old the oldest frame is that the backup's kernel lacks. That is the tail if this were the only backup. The backup has no requests of its own, which is the lane's worst case. Each cell is one run's p99 and its most, in ms, of 1,000 looks or so, and of 200 in the first row.
+
+| Delay; loss; frames a second | One connection | Lane, at first | Lane, with the short timeout | Datagrams |
+| --- | --- | --- | --- | --- |
+| 2 ms; none; 2,000 | 2.8, 3.0 | 2.8, 3.0 | | 2.6, 2.7 |
+| 2 ms; 1%; 390 | 8, 19 | 9, 17 | | 5, 17 |
+| 2 ms; 1%; 2,000 | 7, 12 | 7, 10 | | 71, 84 |
+| None; 1%; 390 | 2, 182; 94, 197; 51, 202 | 75, 196; 56, 195; 7, 220 | | 0, 6 |
+| None; 1%; 2,000 | 175, 200; 178, 211; 156, 597 | 316, 630; 211, 612; 158, 210 | **0.7, 19; 0.6, 22** | 0, 1 |
+
+I expected the worst with delay, and it came without. One lost packet is mended by the next. But one in a hundred of those that are resent is lost again, and on a short line the window is too small to show it. The stream then stands for the
+least timeout, 200 ms. 0.8.0 has that too, and a lane, with a quarter of the acknowledgements, had it up to twice as often. That floor allows for delayed acknowledgements, and a lane's come with each sweep. So it sets `TCP_RTO_MIN_US` to 10 ms, which takes Linux 6.15.
+An older kernel keeps the longer stalls. Both backups' lanes must stand at once for an answer to be lost. All of this is with BBR: the machine did not allow another congestion control in a namespace.
+
+## What a lost disk really loses
+
+[`experiments/lanes/lost`](../experiments/lanes/lost) runs a real cluster across a line of 2 ms. It kills an edge and its line in the same instant, at 2,000 reserves a second, and starts it on an empty disk. Each cell is eight trials.
+
+| The backups | Admits lost: 0.8.0 | With lanes |
+| --- | --- | --- |
+| Running | None | None |
+| Running, with 1% loss | None | None |
+| Paused from 200 ms before, until the edge is back | None | None |
+| Killed in the same instant | 0 to 4, the oldest by 2.0 ms | 0 to 17, the oldest by 4.8 ms |
+
+The last row is the price. A backup's process that crashes loses what it had not swept up, which is 5 ms at most. The edge sends that again, so it matters only if the edge's disk and both backups go together.
+
+## What keeps the promises
+
+- **What is in the kernel counts.** A backup reads all of its lanes before it takes a `Seal`, a `Fetch` or a `Discard`, and when it stops. Linux keeps unread data after a reset. But the transport closed a connection when a write failed, and a paused backup's first receipt to a dead edge
+  would have thrown the rest away. A lane is now closed only by its reader.
+- **Nothing that is awaited waits.** A shipment that asks for a receipt, ends a log or carries evidence of a steward's commit is followed by one byte on the main connection, which ends the hush. Raft never uses a lane.
+- **A lane is only an economy.** Shipments take the main connection until one is made, at feature version 7, and where only the backup can dial. My first design queued them for the lane, which would have lost that last case, and added a handshake to each start.
+- **A receipt goes back the way that the last shipment came,** so that a clone still hears that it is superseded.
