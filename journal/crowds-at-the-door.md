@@ -1,0 +1,93 @@
+# Every way in, and crowds at the door
+
+`beside-the-floor.md` timed a few busy connections. This entry adds renewals, ports without TLS, and the traffic that an edge handled badly: thousands of connections with one call each, and storms of new ones.
+**The crowds were the worst gap, and now delay a steady caller far less. Unary gRPC is an eighth cheaper. The aims for processor time are all still missed.**
+
+## Method
+
+`benchmarks/doors.sh` prints every way in beside the floor, and then the gateway and the gate. `benchmarks/edge crowds` sends 250 unary Reserves a second, with their Releases, to an edge with one core, TLS and two backups.
+Beside that runs a crowd. *Homes* keep a connection each, and make 1,000 calls a second between them. In a *storm*, 512 callers each connect, make one call and hang up, as fast as they can.
+
+*Quiet* is a 32-core AMD EPYC guest that ran only the benchmark, with four such clusters at once on one disk. *Busy* is a Xeon with a load of 25 to 60, where only processor time that was measured at once on one core can be trusted.
+
+## Crowds
+
+| Beside | The steady caller's p99 in ms, quiet: before | After the first three changes below |
+| --- | --- | --- |
+| 7,500 homes, HTTP/1.1 | 18, 13, 8.6 | 10, 8.1, 8.6 |
+| 7,500 homes, gRPC | 42, 29, 18 | 11, 4.6, 5.7 |
+| A storm, HTTP/1.1 | 18, 15, 12 | 8.4, 6.3, 7.5 |
+| A storm, gRPC | 20, 15, 14 | 13, 6.2, 6.9 |
+
+With 3,500 homes it was 2.0 to 2.3 from the start. There were three causes.
+
+**Handshakes came before answers.** A new connection takes the core about 0.5 ms, of which a third is the key exchange. Four were let in after each look at the network, and an answer needs several looks, since its sync sleeps and wakes.
+
+**Homes evicted each other.** The edge kept 4,096 connections, so half of 7,500 homes' calls began with a handshake. It also closed HTTP/1 connections once seven eighths of its places were taken.
+
+**Collections were long.** With 7,500 connections one takes 170 to 200 ms, and there was one every four seconds. I had guessed that the collector's worker only kept the sync's thread off the core.
+By the runtime's source, it runs until it has had 30% of the time since the collection began. So its bursts grow, to about 10 ms at the end, and nothing is heard during one. I did not trace a burst.
+
+| Change | Gain by itself (busy) | Cost |
+| --- | --- | --- |
+| One new connection after each look, and more only if looks are rare | In a storm, p50 7.1 to 3.6 ms and p99 14 to 9.4 | The storm is let in 15% to 25% slower. |
+| New connections make way for answers, as readers do | p50 3.6 to 1.5, and p99 9.4 to 5.6 | None seen when busy. Both rows together cost 30% when quiet: 950 connections a second, for 1,350. |
+| 8,192 places with 4 GiB | Homes: p99 13 to 6.5 over HTTP/1.1, and 28 to 3.4 over gRPC. The core is 40% busy, for 70%. | 50 to 80 MiB more, for the homes that now stay |
+| Only 256 places are kept free | Homes over HTTP/1.1: p99 11.5 to 6.2 | |
+| A collection waits for six times the stacks that it must scan | Homes: p99 12 to 2.4 over HTTP/1.1, but 3.5 to 4.8 over gRPC, in one noisy run each | 40 MiB, and only with thousands of connections |
+| An HTTP/2 connection is watched by a timer | One goroutine of three. Not timed alone. | |
+
+The places grow only with memory beyond 2 GiB, so the share of it that connections can take is as before.
+
+## Single calls
+
+| Change | Gain by itself (busy) |
+| --- | --- |
+| Calls that arrive together on a connection share a turn of the node | Saturated unary gRPC: 12%. JSON over HTTP/2: none, with a generator that could not saturate it. |
+| A stream checks its token only under a new plan, and makes less garbage for a batch | 3% to 4% at 250 a second |
+| The gateway relays a small answer without a map of headers | 9% and 10% of its time for a unary call |
+| A date in UTC is read without protojson | 3 µs of a JSON renewal that names its expiry, or of a dated Reserve |
+
+`beside-the-floor.md` declined the first, because the connection must hand its calls over before each of its waits. What made it safe enough is that all reading now goes through one function, which does so. That leaves two other waits, and the end.
+The connection reads 1 KiB ahead, which is about a dozen calls and within a tenant's turn. Calls with different tenants' tokens never share one.
+
+## What gained too little
+
+| Tried | Gain | Why it was undone |
+| --- | --- | --- |
+| Keeping the HPACK encoding of a response's usual headers, and finding a token without garbage | 2% together, unary | It needed rules for when the table changes. |
+| The program's code in huge pages | 1% to 4% | It took 7 MiB, and a remapping of the running program. |
+| The heap in huge pages too | 1% to 7% in all | It took 22 MiB. I had expected far more at 250 a second, where all code runs cold. |
+| fasthttp's `ReduceMemoryUsage` | Not run | By its source, it keeps the read buffer whenever bodies are streamed. |
+
+## Overload and hot ids
+
+Goodput does not collapse. Offered 200,000 Reserves a second, the edge admitted 56,500 by unary gRPC and 18,400 in JSON, and shed none. Another caller's p99 was then 22 and 16 ms, of which its generator was 8 and 5 late (busy, one run each).
+Renewals of four hot ids cost no more than spread ones. Hot groups and slow readers were not timed again.
+
+## A central broker
+
+`VALKEY=valkey-server benchmarks/doors.sh` now runs the broker on the same core at the same time, without TLS. These are three runs with Valkey 9.1 (busy), as its processor time over the edge's. The aim is 6.
+
+| | Reserves and Releases | With six renewals between |
+| --- | --- | --- |
+| In batches | 4.1, 4.0, 4.1 | 2.2, 2.2, 2.2 |
+| Singly | 2.2, 2.2, 2.2 | 1.5, 1.5, 1.5 |
+
+A renewal costs Valkey two commands, and the edge as much as any other call. The 3.2 that was found singly at 36f29d99 came from another harness, so I do not know how much of the fall is the edge's.
+
+## What stands in the way
+
+These are shares of saturated profiles (busy).
+
+| | Stream | Unary gRPC |
+| --- | --- | --- |
+| The API: sockets, TLS, frames, decoding and encoding | About 22% | About 40% |
+| Deciding, recording and events | About 55% | About 25% |
+| Syncs, backups and the scheduler | The rest | The rest |
+
+- **The stream would miss its aim with an API that cost nothing.** It needs a cheaper decision.
+- **A unary call's profile is flat.** Its largest parts are reading the headers, 3%, the guard, 4%, and garbage, 6%. Remembering a connection's last headers could save 8% at most, and nothing for a caller who sends deadlines.
+- **At 250 a second the API is a fifth of the edge's time,** and half of that is sockets and TLS, which the floor has too. Its goroutines hand over on one thread, and wake no other.
+- **An idle connection takes about 45 KiB.** Over HTTP/1.1, 20 of those are fasthttp's buffers. Freeing them means taking idle connections away from it, and giving them back at the next byte. I did not build that.
+- **In a storm an answer still waits for the handshakes in progress,** which Go cannot interrupt on one core.
