@@ -4,6 +4,7 @@
 #   benchmarks/doors.sh [OLD]    OLD is another build of headroom, which gets a column of its own.
 #
 #   PARTS   some of "tls plain gateway" (default: all). They take about 2.5, 2.5 and 1 minutes.
+#   VALKEY  valkey-server, which then gets a column in the part without TLS
 #   CORE    the measured edge's core (default 3)
 #   EDGE    more flags for benchmarks/edge, such as "-skip 250,6000 -mixes pairs"
 set -euo pipefail
@@ -23,7 +24,7 @@ for part in ${PARTS:-tls plain gateway}; do
   echo "== $part"
   case $part in
     tls) beside ;;
-    plain) beside -plain ;;
+    plain) beside -plain -valkey "${VALKEY:-}" ;;
     gateway) "$bin/gateway" -binary "$bin/headroom" -seconds 2 \
       -phases grpc:250,grpc:6000,grpc:50000,stream:250,stream:6000,stream:50000,json:250,json:6000,json2:6000,gate:250,gate:6000 ;;
     *) echo "there is no part $part" >&2 && exit 2 ;;

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -49,6 +50,14 @@ func beside(ctx context.Context, o options) error {
 		sites = append(sites, s)
 		contenders = append(contenders, contender{filepath.Base(binary), s.processes[0].Process.Pid, s.address(0), s.caller})
 	}
+	if o.valkey != "" {
+		broker, stop, err := startValkey(ctx, o, sites[0].folder)
+		if err != nil {
+			return err
+		}
+		defer stop()
+		contenders = slices.Insert(contenders, 0, broker)
+	}
 	if o.floor != "" {
 		floor, stop, err := startFloor(ctx, o, sites[0])
 		if err != nil {
@@ -69,6 +78,9 @@ func beside(ctx context.Context, o options) error {
 				load := churn{transport: bench.Transport(transport), mix: mix(name), rate: rate, clients: o.clients, live: o.live}
 				if o.skips(load.name()) {
 					continue
+				}
+				if load.mix.ensures() && o.floor+o.valkey != "" {
+					return errors.New("neither the floor nor the broker has Ensure")
 				}
 				if err := compare(ctx, contenders, load, o.window); err != nil {
 					return err
@@ -91,20 +103,29 @@ func startFloor(ctx context.Context, o options, s *site) (_ contender, stop func
 	if o.tls {
 		scheme, p.Args = "https://", append(p.Args, "-node", s.nodeFolder(0))
 	}
-	p.Stderr = os.Stderr
-	if err := p.Start(); err != nil {
+	address := fmt.Sprint("127.0.0.1:", o.port)
+	stop, err := startServer(ctx, p, address)
+	if err != nil {
 		return contender{}, nil, err
 	}
+	return contender{"floor", p.Process.Pid, scheme + address, s.caller}, stop, nil
+}
+
+// startServer returns once a process listens at an address.
+func startServer(ctx context.Context, p *exec.Cmd, address string) (stop func(), _ error) {
+	p.Stderr = os.Stderr
+	if err := p.Start(); err != nil {
+		return nil, err
+	}
 	stop = func() { _, _ = p.Process.Kill(), p.Wait() } // Both only say that it has ended.
-	address := fmt.Sprint("127.0.0.1:", o.port)
-	err := await(ctx, "the floor listens", func() bool {
+	err := await(ctx, address+" listens", func() bool {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		return err == nil && conn.Close() == nil
 	})
 	if err != nil {
 		stop()
 	}
-	return contender{"floor", p.Process.Pid, scheme + address, s.caller}, stop, err
+	return stop, err
 }
 
 // cpuBetween returns at the later time, with what a process has used since the earlier.

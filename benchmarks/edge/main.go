@@ -31,7 +31,7 @@ import (
 type options struct {
 	skip, only    string
 	binary, dir   string
-	floor         string
+	floor, valkey string
 	tls           bool // Only a site can have it.
 	plain         bool
 	mixes         string
@@ -94,6 +94,7 @@ func main() {
 	var o options
 	flag.StringVar(&o.binary, "binary", "", "the headroom program; beside and crowds take a list")
 	flag.StringVar(&o.floor, "floor", "", "beside: the program built from benchmarks/cpufloor")
+	flag.StringVar(&o.valkey, "valkey", "", "beside: valkey-server, to run a central broker as well; it has no TLS, so give -plain")
 	flag.BoolVar(&o.plain, "plain", false, "beside: use neither TLS nor tokens")
 	flag.StringVar(&o.mixes, "mixes", string(pairs), "beside: a list of pairs, renewals (six between a reserve and its release) and hot (the same, on a few ids); ensures and repeats are the first two with Ensure")
 	flag.StringVar(&o.dir, "dir", os.TempDir(), "where the data goes; it must be a real disk")

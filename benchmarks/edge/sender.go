@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,9 +17,15 @@ import (
 	"headroom/internal/lab/judge"
 )
 
+// driver is a way in to a server. Submit calls done once, from another goroutine.
+type driver interface {
+	Submit(op *v1.Operation, done func(*v1.Result))
+	Close()
+}
+
 // sender sends the load that is not a trace, and stops at the first wrong answer.
 type sender struct {
-	driver     *bench.Driver
+	driver     driver
 	ctx        context.Context
 	fail       context.CancelCauseFunc
 	unanswered sync.WaitGroup
@@ -40,7 +47,12 @@ func drive(ctx context.Context, address string, t bench.Transport, o client.Opti
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.fail(nil)
 	var err error
-	if s.driver, err = bench.NewDriver(s.ctx, address, t, o); err != nil {
+	if strings.HasPrefix(address, valkeyScheme) {
+		s.driver, err = dialValkey(s.ctx, address, t)
+	} else {
+		s.driver, err = bench.NewDriver(s.ctx, address, t, o)
+	}
+	if err != nil {
 		return err
 	}
 	defer s.driver.Close()
