@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -45,7 +46,22 @@ var allCrowds = []crowd{
 	{"grpc-7500", bench.Unary, 7500, 1000},
 	{"storm", bench.JSON, 512, saturated},
 	{"grpc-storm", bench.Unary, 512, saturated},
+	{waves, bench.JSON, 100, saturated},
 }
+
+// waves is a storm whose callers begin their handshakes together, some time after they have connected.
+const waves = "waves"
+
+// nextWave holds a handshake back, since crypto/tls asks for a session just before it sends its first message.
+type nextWave struct{}
+
+func (nextWave) Get(string) (*tls.ClientSessionState, bool) {
+	const every = 250 * time.Millisecond
+	time.Sleep(time.Until(time.Now().Truncate(every).Add(every)))
+	return nil, false
+}
+
+func (nextWave) Put(string, *tls.ClientSessionState) {}
 
 type crowdOrders struct {
 	Name, Address, Cluster string
@@ -134,6 +150,9 @@ func becomeCrowd(orders string) (err error) {
 	}
 	if c.options, err = secureCaller(c.Cluster); err != nil {
 		return err
+	}
+	if c.name == waves {
+		c.options.TLS.ClientSessionCache = nextWave{}
 	}
 	_ = socket.MakeRoom(2 * c.callers) // With a lower limit, the crowd only stalls now and then.
 	if c.rate == saturated {

@@ -164,6 +164,9 @@ func (c *Conn) AwaitTurn() {
 	c.AwaitStint()
 }
 
+// AwaitHandshake comes before the costly part of a TLS handshake. Thousands of clients may begin theirs at once, long after they have connected.
+func (c *Conn) AwaitHandshake() { c.listener.awaitHandshakesTurn(c.evicted) }
+
 // YieldTurn follows a whole slice of work, and returns once every other connection has been heard.
 func (c *Conn) YieldTurn() { c.listener.awaitTurn(c.Party(), c.evicted) }
 

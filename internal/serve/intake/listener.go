@@ -51,8 +51,11 @@ type Listener struct {
 	calls *socket.Slicer
 	// If new connections queued with the calls, each would wait for all of them once for every connection
 	// before it. That took seconds, just when clients open more because answers are late.
-	accepts     *socket.Slicer
-	acceptsLeft int // So many more may come before the next turn. Only Accept uses it.
+	accepts *socket.Slicer
+
+	handshakes     *socket.Slicer
+	shaking        Line // It guards handshakesLeft.
+	handshakesLeft int  // So many more may go on before the next turn.
 
 	mu      sync.Mutex
 	open    map[*Conn]*list.Element
@@ -60,9 +63,9 @@ type Listener struct {
 	closed  bool
 }
 
-// Listen takes over a TCP listener. On one core, a burst of new connections makes way for the answers, which may be nil.
+// Listen takes over a TCP listener. On one core, a burst of handshakes makes way for the answers, which may be nil.
 func Listen(inner net.Listener, maxConnections int, strangers *Party, answers *socket.Foreground, log *slog.Logger) (*Listener, error) {
-	l := &Listener{inner: inner, limit: maxConnections, strangers: strangers, open: map[*Conn]*list.Element{}, parties: map[*Party]*list.List{}}
+	l := &Listener{inner: inner, limit: maxConnections, strangers: strangers, shaking: NewLine(), open: map[*Conn]*list.Element{}, parties: map[*Party]*list.List{}}
 	l.evictions.Log, l.waits.Log = log, log
 	// Half of the room is for files and peers. The first callers do not wait for it, and a failure costs only time.
 	go func() { _ = socket.MakeRoom(2 * maxConnections) }()
@@ -77,14 +80,15 @@ func Listen(inner net.Listener, maxConnections int, strangers *Party, answers *s
 		return err
 	})
 	var failed error
-	newTurns := func(behind *socket.Foreground) *socket.Slicer {
-		turns, err := socket.NewSlicerBehind(behind, 1)
+	newTurns := func(behind *socket.Foreground, each int) *socket.Slicer {
+		turns, err := socket.NewSlicerBehind(behind, each)
 		if failed = errors.Join(failed, err); err == nil {
 			parts = append(parts, turns)
 		}
 		return turns
 	}
-	l.rounds.looks, l.turns, l.calls, l.accepts = newTurns(nil), newTurns(nil), newTurns(nil), newTurns(answers)
+	l.rounds.looks, l.turns, l.calls = newTurns(nil, 1), newTurns(nil, 1), newTurns(nil, 1)
+	l.accepts, l.handshakes = newTurns(nil, acceptsInTurn), newTurns(answers, 1)
 	if failed != nil {
 		return nil, errors.Join(failed, l.Close())
 	}

@@ -59,18 +59,29 @@ func (l *Listener) awaitCallsTurn(p *Party, evicted <-chan struct{}) {
 	}
 }
 
-// handshakeTime is more than a new connection takes of the core, with TLS.
+// handshakeTime is well over what one takes of the core, or else handshakes would make room for more of themselves.
 const handshakeTime = time.Millisecond
 
-// awaitAcceptsTurn lets one connection in after each look at the network, since an answer needs several looks, and each waits
-// for the handshakes before it. It lets in more if the others' work makes the looks rare. See journal/crowds-at-the-door.md.
-func (l *Listener) awaitAcceptsTurn() {
-	if l.acceptsLeft == 0 {
-		began := time.Now()
-		l.accepts.Wait()
-		l.acceptsLeft = min(max(1, int(time.Since(began)/handshakeTime)), acceptsInTurn)
+// awaitHandshakesTurn lets one go on after each look at the network, since an answer needs several looks.
+// It lets more go on if the others' work makes the looks rare. See journal/crowds-at-the-door.md.
+func (l *Listener) awaitHandshakesTurn(evicted <-chan struct{}) {
+	if entered := l.shaking.enterUnless(evicted); !entered {
+		return
 	}
-	l.acceptsLeft--
+	defer l.shaking.Leave()
+	if l.handshakesLeft == 0 {
+		began := time.Now()
+		l.handshakes.Wait()
+		l.handshakesLeft = min(max(1, int(time.Since(began)/handshakeTime)), acceptsInTurn)
+	}
+	l.handshakesLeft--
+}
+
+// awaitAcceptsTurn also lets the waiting handshakes go first, so that connections for which there is no time yet stay in the kernel's queue.
+func (l *Listener) awaitAcceptsTurn() {
+	l.accepts.Wait()
+	l.shaking.Enter()
+	l.shaking.Leave()
 }
 
 // stintTime is how long a party may begin new work before the others are heard.

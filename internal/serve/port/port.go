@@ -31,7 +31,7 @@ type Config struct {
 	TLS         *tls.Config // It may be nil only on loopback.
 	Connections int         // So many may be open.
 	Strangers   *intake.Party
-	Answers     *socket.Foreground // If it is set, new connections make way for it.
+	Answers     *socket.Foreground // If it is set, handshakes make way for it.
 	HTTP1       *http1.Server      // Its Connect must be this package's.
 	HTTP2       *rpc.Server
 	Log         *slog.Logger
@@ -56,6 +56,10 @@ func Serve(ctx context.Context, l net.Listener, c Config) (err error) {
 	if c.TLS != nil {
 		p.tls = c.TLS.Clone()
 		p.tls.NextProtos = []string{http2.NextProtoTLS, "http/1.1"} // The server's order decides.
+		p.tls.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			hello.Conn.(*intake.Conn).AwaitHandshake()
+			return nil, nil //nolint:nilnil // That keeps the configuration.
+		}
 	}
 	if p.listener, err = intake.Listen(l, c.Connections, c.Strangers, c.Answers, c.Log); err != nil {
 		return err
