@@ -174,6 +174,7 @@ An entry that is **superseded** describes a design that is gone. One that is **p
 - [One HTTP/2 server, and limits that cannot lock anyone out](one-http2-server.md)
 - [Which of the API's plumbing earns its place](plumbing.md)
 - [Is our own HTTP/2 server still worth having?](grpc-go-again.md)
+- [Every way in, and crowds at the door](crowds-at-the-door.md)
 - [A second reading of the gRPC server](grpc-review.md)
 - [Rereading the API port](port-review.md)
 - [Winning back the stream after the hand-written codec went](stream-garbage.md)

@@ -6,13 +6,13 @@
 ## Method
 
 `benchmarks/doors.sh` prints every way in beside the floor, and then the gateway and the gate. `benchmarks/edge crowds` sends 250 unary Reserves a second, with their Releases, to an edge with one core, TLS and two backups.
-Beside that runs a crowd. *Homes* keep a connection each, and make 1,000 calls a second between them. In a *storm*, 512 callers each connect, make one call and hang up, as fast as they can.
+Beside that runs a crowd. *Homes* keep a connection each, and make 1,000 calls a second between them. In a *storm*, 512 callers each connect, make one call and hang up, as fast as they can. In *waves*, 100 connect, and begin their handshakes together a moment later.
 
 *Quiet* is a 32-core AMD EPYC guest that ran only the benchmark, with four such clusters at once on one disk. *Busy* is a Xeon with a load of 25 to 60, where only processor time that was measured at once on one core can be trusted.
 
 ## Crowds
 
-| Beside | The steady caller's p99 in ms, quiet: before | After the first three changes below |
+| Beside | The steady caller's p99 in ms, quiet: before | With paced accepts and 8,192 places |
 | --- | --- | --- |
 | 7,500 homes, HTTP/1.1 | 18, 13, 8.6 | 10, 8.1, 8.6 |
 | 7,500 homes, gRPC | 42, 29, 18 | 11, 4.6, 5.7 |
@@ -32,10 +32,13 @@ By the runtime's source, it runs until it has had 30% of the time since the coll
 | --- | --- | --- |
 | One new connection after each look, and more only if looks are rare | In a storm, p50 7.1 to 3.6 ms and p99 14 to 9.4 | The storm is let in 15% to 25% slower. |
 | New connections make way for answers, as readers do | p50 3.6 to 1.5, and p99 9.4 to 5.6 | None seen when busy. Both rows together cost 30% when quiet: 950 connections a second, for 1,350. |
+| Those turns go to the handshake itself, and an accept waits behind any that are in line | In waves, p99 76 to 12 and 20 | A storm is let in about a tenth slower again. |
 | 8,192 places with 4 GiB | Homes: p99 13 to 6.5 over HTTP/1.1, and 28 to 3.4 over gRPC. The core is 40% busy, for 70%. | 50 to 80 MiB more, for the homes that now stay |
 | Only 256 places are kept free | Homes over HTTP/1.1: p99 11.5 to 6.2 | |
 | A collection waits for six times the stacks that it must scan | Homes: p99 12 to 2.4 over HTTP/1.1, but 3.5 to 4.8 over gRPC, in one noisy run each | 40 MiB, and only with thousands of connections |
 | An HTTP/2 connection is watched by a timer | One goroutine of three. Not timed alone. | |
+
+I first paced only the accepts, which the storm alone could not show to be wrong: there a client's first message is always waiting. One line of turns for both accepts and handshakes gave the waves 6.5 to 14 ms, but slowed a storm by another 30%.
 
 The places grow only with memory beyond 2 GiB, so the share of it that connections can take is as before.
 
@@ -63,7 +66,7 @@ The connection reads 1 KiB ahead, which is about a dozen calls and within a tena
 ## Overload and hot ids
 
 Goodput does not collapse. Offered 200,000 Reserves a second, the edge admitted 56,500 by unary gRPC and 18,400 in JSON, and shed none. Another caller's p99 was then 22 and 16 ms, of which its generator was 8 and 5 late (busy, one run each).
-Renewals of four hot ids cost no more than spread ones. Hot groups and slow readers were not timed again.
+Renewals of four hot ids cost no more than spread ones. Beside another tenant's 1,000 slow senders and readers, the p99 was 4.4 ms, and 6.7 before (busy). Hot groups were not timed again.
 
 ## A central broker
 
