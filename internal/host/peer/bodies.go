@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"bytes"
 	"sync"
 
 	"headroom/internal/core/wire"
@@ -16,15 +15,11 @@ var bodyBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // writeBuffers holds what a link gathers for one write, so that no link keeps a buffer of its own.
 var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// encode returns a message's body. A large one is a pooled buffer, to be recycled once it is sent.
-func encode(m wire.Message) []byte {
+// encode returns a message's body in a pooled buffer. An outbox copies a small one, and recycles a large one once it is sent.
+func encode(m wire.Message) *[]byte {
 	buffer := bodyBuffers.Get().(*[]byte)
 	*buffer = wire.Append(append((*buffer)[:0], byte(kindMessage)), m)
-	if len(*buffer) > pieceBytes {
-		return *buffer
-	}
-	defer bodyBuffers.Put(buffer)
-	return bytes.Clone(*buffer)
+	return buffer
 }
 
 func recycle(body []byte) {

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -73,7 +74,7 @@ type outbox struct {
 
 func (o *outbox) empty() bool { return len(o.express) == 0 && len(o.bulk) == 0 }
 
-// put reports whether there was room.
+// put reports whether there was room. It keeps no reference to a small body.
 func (o *outbox) put(p parcel) bool {
 	if len(p.body) <= pieceBytes && o.inBulk[p.class] == 0 {
 		if len(o.express) >= expressLimit {
@@ -85,6 +86,9 @@ func (o *outbox) put(p parcel) bool {
 	}
 	if o.bulkBytes >= bulkLimit || len(p.body) > maxBody {
 		return false
+	}
+	if len(p.body) <= pieceBytes {
+		p.body = bytes.Clone(p.body)
 	}
 	o.bulk = append(o.bulk, p)
 	o.inBulk[p.class]++

@@ -69,6 +69,18 @@ func (l *link) wayToShip() *link {
 	return l
 }
 
+// closeLane is for when the other node has connected anew. Its process or its address may have changed, and
+// a lane to the old one would swallow shipments until it timed out.
+func (l *link) closeLane() {
+	if lane := l.lanes.out.Load(); lane != nil {
+		lane.disconnect()
+	}
+}
+
+// reaped reports whether a link's connections are closed for being silent. To a process that has been paused, a lane with unread
+// shipments looks so. Its edge closes it if it is idle, and the kernel's probes find out if that edge is gone.
+func (l *link) reaped() bool { return l.role != roleLaneIn }
+
 func (l *link) busy() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()

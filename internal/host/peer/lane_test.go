@@ -215,3 +215,27 @@ func TestAReceiptGoesToTheCloneThatShipped(t *testing.T) {
 	backup.Send(0, &wire.Receipt{})
 	next(t, edge.arrivals)
 }
+
+func TestAPausedBackupsReapersLeaveUnreadShipmentsAlone(t *testing.T) {
+	_, edge, backup := heldUpBackup(t)
+	backup.Send(0, &wire.Receipt{})
+	next(t, edge.arrivals)
+	edge.Send(1, shipment(1, 10))
+	for range 3 {
+		lane := backup.linkFor(0, roleLaneIn)
+		lane.closeIdle()
+		lane.closeStalled()
+	}
+	await(t, "the shipment was swept up", func() bool {
+		backup.SweepAll(backup.Receive)
+		return len(backup.arrivals) > 0
+	})
+}
+
+func TestShipmentsLeaveAnOldLaneOnceTheirBackupConnectsAnew(t *testing.T) {
+	c, edge, _ := heldUpBackup(t)
+	successor := c.start(1, c.plan, listen())
+	reach(t, successor, 0, edge)
+	edge.Send(1, shipment(1, 10))
+	expectShipments(t, successor, 1, 1)
+}

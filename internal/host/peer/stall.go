@@ -25,6 +25,9 @@ func (c *conn) signal(k kind) {
 }
 
 func (l *link) closeStalled() {
+	if !l.reaped() {
+		return
+	}
 	l.dropIf(func(c *conn) bool {
 		wrote, heard := c.pulse.wrote.Swap(false), c.pulse.heard.Swap(false)
 		if c.pulse.asked && !heard {
