@@ -116,6 +116,7 @@ type Book struct {
 	pacer     *work.Pacer
 
 	visited [maxTextBytes]byte // This is Scan's copy of a text, which outlasts the entry.
+	given   [maxTextBytes]byte // This is Put's.
 	ahead   [warmRound]record  // Replay is about to hand these records over.
 	warmed  uint32             // It keeps the compiler from dropping Warm's loads.
 }
@@ -135,7 +136,7 @@ func (b *Book) Dead() int { return b.dead.count }
 // What an entry and a tombstone take of memory, apart from the text. Each includes a cell of the
 // index when that is at its emptiest.
 const (
-	entryMemory     = 84
+	entryMemory     = 68
 	tombstoneMemory = 48
 )
 
@@ -180,7 +181,7 @@ func (b *Book) locate(k Key) (probe, ref) {
 		switch {
 		case r == nowhere,
 			r.dead() && b.dead.at(r.number()).key == k,
-			!r.dead() && b.slots.At(r.number()).key == k:
+			!r.dead() && b.keyOf(b.slots.At(r.number())) == k:
 			b.index.last = lookUp{k, p, r}
 			return p, r
 		}
@@ -224,12 +225,11 @@ func (b *Book) Text(k Key) []byte {
 
 // Put makes k live with the given entry, whatever its state was. It copies the text, which must not
 // be the book's own. A replaced entry keeps its place in the order of Scan.
-func (b *Book) Put(k Key, text string, e Entry) { put(b, k, text, &e) }
+func (b *Book) Put(k Key, text string, e Entry) { b.PutBytes(k, b.given[:copy(b.given[:], text)], e) }
 
 // PutBytes is Put for a text in bytes.
-func (b *Book) PutBytes(k Key, text []byte, e Entry) { put(b, k, text, &e) }
-
-func put[T string | []byte](b *Book, k Key, text T, e *Entry) {
+func (b *Book) PutBytes(k Key, text []byte, entry Entry) {
+	e := &entry
 	b.pacer.Spend(work.Lookup)
 	p, r := b.locate(k)
 	n, form := r.number(), shapeOf(e, len(text))
@@ -241,7 +241,7 @@ func put[T string | []byte](b *Book, k Key, text T, e *Entry) {
 		}
 		n = b.fillSlot()
 		b.index.set(p, liveRef(n))
-	} else if s := b.slots.At(n); s.shape != form || s.groupLen != e.GroupLen || s.ownerLen != e.OwnerLen ||
+	} else if s := b.slots.At(n); s.shape&^hasKey != form || s.groupLen != e.GroupLen || s.ownerLen != e.OwnerLen ||
 		e.GroupLen|e.OwnerLen != 0 && string(b.textOf(s)) != string(text) { // The rest of the text is what the key stands for.
 		b.dropText(s)
 	} else {
@@ -251,8 +251,11 @@ func put[T string | []byte](b *Book, k Key, text T, e *Entry) {
 		return
 	}
 	s := b.slots.At(n)
-	s.key, s.shape, s.text = k, form, b.texts.add(rackOf(&b.texts, TenantOf(text, e)), len(text), form.extraLen())
-	b.set(s, e)
+	form |= hasKey.when(!k.followsFrom(text, e))
+	s.shape, s.text = form, b.texts.add(rackOf(&b.texts, TenantOf(text, e)), len(text), form.extraLen())
+	if b.set(s, e); form&hasKey != 0 {
+		b.setKey(s, k)
+	}
 	b.schedule(n, e.Expires)
 	b.state(n)
 	b.textBytes += len(text)
@@ -302,6 +305,7 @@ func (b *Book) End(k Key, until unit.Time) {
 	switch {
 	case r == nowhere:
 	case !r.dead():
+		b.holds.set(k, Hold{})
 		b.vacate(r.number())
 	case until <= b.dead.at(r.number()).until:
 		return
@@ -389,7 +393,7 @@ func scanStart(cursor uint64, size uint32) uint32 {
 }
 
 func (b *Book) visit(s *slot, visit func(Key, []byte, Entry)) {
-	visit(s.key, b.visited[:copy(b.visited[:], b.textOf(s))], b.entry(s))
+	visit(b.keyOf(s), b.visited[:copy(b.visited[:], b.textOf(s))], b.entry(s))
 }
 
 // ScanDead is Scan for tombstones. It goes from the newest to the oldest, so a slow scan never meets
@@ -424,6 +428,5 @@ func (b *Book) vacate(n uint32) {
 	in.doubted &= in.filled
 	in.covered &= in.filled
 	b.live--
-	b.holds.set(s.key, Hold{})
 	s.text, b.vacant = textRef(b.vacant), n+1
 }

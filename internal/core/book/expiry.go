@@ -80,7 +80,7 @@ func (b *Book) due(s *slot) unit.Time {
 	if b.Due == nil {
 		return s.expires
 	}
-	return b.Due(b.holds.of(s.key).term(s.began, s.expires))
+	return b.Due(b.holdOf(s).term(s.began, s.expires))
 }
 
 // tighten makes a block's bound exact, and returns its earliest entry, if it has any.
@@ -115,12 +115,12 @@ func (b *Book) Expire(by unit.Time, visit func(Key, Entry)) int {
 	keys, slots := make([]Key, 0, expireRound), make([]*slot, 0, expireRound)
 	for s := range b.members(n) {
 		if b.due(s) <= by && len(keys) < expireRound {
-			keys, slots = append(keys, s.key), append(slots, s)
+			keys, slots = append(keys, b.keyOf(s)), append(slots, s)
 		}
 	}
 	b.Warm(keys)
-	for _, s := range slots {
-		visit(s.key, b.entry(s))
+	for i, s := range slots {
+		visit(keys[i], b.entry(s))
 	}
 	b.tighten(n)
 	return len(keys)
@@ -132,7 +132,7 @@ func (b *Book) Earliest() (Key, Entry, bool) {
 	for b.live > 0 {
 		first := b.expiry.first()
 		if s := b.tighten(first.item); b.blocks.At(first.item).bound == first.when {
-			return s.key, b.entry(s), true
+			return b.keyOf(s), b.entry(s), true
 		}
 	}
 	return Key{}, Entry{}, false

@@ -26,13 +26,6 @@ func (h Hold) term(began, expires unit.Time) (from, until unit.Time) {
 
 type holds map[Key]Hold
 
-func (all *holds) of(k Key) Hold {
-	if len(*all) == 0 {
-		return Hold{}
-	}
-	return (*all)[k]
-}
-
 func (all *holds) set(k Key, h Hold) {
 	switch {
 	case h != Hold{} && *all == nil:

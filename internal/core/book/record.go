@@ -253,13 +253,13 @@ type record struct {
 func (b *Book) Replay(data []byte, r Reader) error {
 	keys := make([]Key, 0, warmRound)
 	for d := (decoder{rest: data}); len(d.rest) > 0; keys = keys[:0] {
-		n, ending := 0, false
+		n := 0
 		for ; n < warmRound && len(d.rest) > 0 && d.record(&b.ahead[n]); n++ {
 			if next := &b.ahead[n]; next.kind != recordNote && next.kind != recordPastEvent {
-				keys, ending = append(keys, next.key), ending || next.kind == recordEnd || next.kind == recordBar || next.kind == recordEndEvent
+				keys = append(keys, next.key)
 			}
 		}
-		b.warm(keys, ending)
+		b.Warm(keys)
 		for i := range n {
 			if err := b.ahead[i].handTo(r); err != nil {
 				return err

@@ -7,10 +7,7 @@ const warmRound = 64
 //
 // In a large table a call waits for memory three or four times in a row. Here each round of loads
 // is for all the keys, and nothing depends on one before the round ends, so those waits overlap.
-func (b *Book) Warm(keys []Key) { b.warm(keys, true) }
-
-// warm leaves out the ids' text unless entries are likely to end, as nothing else touches it.
-func (b *Book) warm(keys []Key, ending bool) {
+func (b *Book) Warm(keys []Key) {
 	for len(keys) > 1 {
 		n := min(len(keys), warmRound)
 		var probes [warmRound]probe
@@ -30,14 +27,12 @@ func (b *Book) warm(keys []Key, ending bool) {
 		}
 		for _, number := range live {
 			s := b.slots.At(number)
-			sum += uint32(s.key[0]) + uint32(s.shape) + uint32(b.blocks.At(number/blockSize).filled)
-		}
-		if !ending {
-			live = nil
+			sum += uint32(s.expires) + uint32(s.shape) + uint32(b.blocks.At(number/blockSize).filled)
 		}
 		for _, number := range live {
 			s := b.slots.At(number)
-			sum += uint32(b.textOf(s)[:1][0])
+			text := b.texts.get(s.text, max(s.shape.textLen(), 1))
+			sum += uint32(text[0]) + uint32(text[len(text)-1])
 		}
 		b.warmed, keys = sum, keys[n:]
 	}
