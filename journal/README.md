@@ -149,7 +149,10 @@ An entry that is **superseded** describes a design that is gone. One that is **p
 ### Inside an edge
 
 - [One state machine a process, and a log that compacts itself](one-state-machine.md)
+- [A routine step passes over the other parts](routine-steps.md)
+- [Two roles](two-roles.md)
 - [The reservation table](reservation-table.md)
+- [The bytes of a reservation](bytes-of-a-reservation.md)
 - [Our own log, against pebble's framing and embedded stores](log-against-store.md)
 - [Compacting the log without a sync of its own](compaction.md)
 - [Holding no more than a restart can](memory-budget.md)

@@ -138,8 +138,6 @@ func (r *Runner) takeTime(own *durable.Replayed, marked bool) {
 	r.clock.TakeLog(own.TimeAccount(), marked)
 }
 
-func (r *Runner) idle() bool { return r.plan.Nodes[r.self].StewardMachine }
-
 func (r *Runner) emptyLog() *durable.Replayed {
 	return durable.NewReplayed(r.memory, func() disk.Space { return durable.SpaceFor(r.diskSpace, r.plan, r.self, 0) })
 }
