@@ -38,7 +38,7 @@ func (d *debts) add(records []record) {
 		switch {
 		case n > 0 && f.fresh[n-1].end() == r.offset:
 			f.fresh[n-1].data = append(f.fresh[n-1].data, r.data...)
-		case n > 0 && f.fresh[n-1].offset == r.offset && len(f.fresh[n-1].data) == len(r.data): // As a receipt does.
+		case n > 0 && f.fresh[n-1].offset == r.offset && len(f.fresh[n-1].data) == len(r.data): // As a receipt does, in every commit.
 			f.fresh[n-1].data = slices.Clone(r.data)
 		default:
 			f.fresh = append(f.fresh, span{slices.Clone(r.data), r.offset})
@@ -69,8 +69,18 @@ func (d *debts) close() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, f := range d.files {
-		f.due, f.fresh = append(f.due, f.fresh...), nil
+		f.due, f.fresh = uncovered(slices.Concat(f.due, f.fresh)), nil
 	}
+}
+
+// uncovered leaves out the spans that a later one replaces. Otherwise a debt would double each time that it is replayed and committed again.
+func uncovered(spans []span) (kept []span) {
+	for i, s := range spans {
+		if !slices.ContainsFunc(spans[i+1:], func(later span) bool { return later.offset <= s.offset && s.end() <= later.end() }) {
+			kept = append(kept, s)
+		}
+	}
+	return kept
 }
 
 func (d *debts) paths() []string {
@@ -226,7 +236,13 @@ func saveInSteps(f file, spans []span) error {
 }
 
 // refusal says why a file is to get no more writes for now. Its writer then prefers another segment.
-func (j *journal) refusal(path string) error { return j.debts.failure(j.within(path)) }
+// A write that passes the journal by must also keep off the files that a start may yet replay older writes to.
+func (j *journal) refusal(path string, passesBy bool) error {
+	if path = j.within(path); passesBy {
+		return j.unpaidAtStart[path]
+	}
+	return j.debts.failure(path)
+}
 
 // paidUp shows the logs' files as they will be after the next checkpoint.
 type paidUp struct {

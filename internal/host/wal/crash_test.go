@@ -239,11 +239,11 @@ func (r *rig) useEverySpare() {
 	}
 }
 
-func TestFaultsOnTopOfFaults(t *testing.T) { faultsOnTopOfFaults(t, newMixedRig) }
+func TestFaultsOnTopOfFaults(t *testing.T) { faultsOnTopOfFaults(t, newMixedRig, 120) }
 
-func faultsOnTopOfFaults(t *testing.T, newRig func(*testing.T, uint64) *rig) {
+func faultsOnTopOfFaults(t *testing.T, newRig func(*testing.T, uint64) *rig, seeds uint64) {
 	t.Parallel()
-	for seed := range uint64(120) {
+	for seed := range seeds {
 		r := newRig(t, seed)
 		for range 25 {
 			end := r.fs.ops + r.rand.IntN(60)

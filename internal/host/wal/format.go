@@ -93,10 +93,11 @@ type pieceName struct {
 type flags uint16
 
 const (
-	flagBase  flags = 1 << iota // Set on a frame's first piece.
-	flagTrim                    // Set on a frame's last piece.
-	flagMore                    // Set on all but a frame's last piece.
-	flagTwice                   // Set on every piece of a frame that is written twice.
+	flagBase      flags = 1 << iota // Set on a frame's first piece.
+	flagTrim                        // Set on a frame's last piece.
+	flagMore                        // Set on all but a frame's last piece.
+	flagTwice                       // Set on every piece of a frame that is written twice.
+	flagJournaled                   // Set on a piece that the journal has synced before any segment has it.
 )
 
 type piece struct {

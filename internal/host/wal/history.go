@@ -34,8 +34,6 @@ type history struct {
 	run     uint32               // This is the newest run.
 	synced  pieceName            // That run called everything up to this piece synced.
 
-	receipted uint64 // The receipt calls the chain synced up to this number.
-
 	restored map[*segment][]span // These came from slots, and may be nowhere else on the disk.
 }
 
@@ -81,6 +79,11 @@ func (h *history) find(n pieceName) *found {
 
 // unproven reports whether a piece was written after the last known sync.
 func (h *history) unproven(n pieceName) bool { return n.run == h.run && n.seq > h.synced.seq }
+
+// mayBeUnsynced reports whether a piece may be in the page cache alone.
+func (h *history) mayBeUnsynced(n pieceName, f flags) bool {
+	return h.unproven(n) && f&flagJournaled == 0
+}
 
 // chain returns the pieces of the log's frames, oldest first.
 func (h *history) chain() ([]*found, error) {

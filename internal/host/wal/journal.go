@@ -22,8 +22,9 @@ type journal struct {
 	scale
 	half signal // It is raised when a checkpoint is due.
 
-	trustsSync atomic.Bool
-	debts      debts
+	trustsSync    atomic.Bool
+	debts         debts
+	unpaidAtStart map[string]error
 
 	checkpointing sync.Mutex // It is taken before appending.
 
@@ -110,6 +111,10 @@ func openJournal(fsys fileSystem, dir string, s scale) (j *journal, harmed []str
 	if err != nil {
 		j.close()
 		return nil, nil, err
+	}
+	j.unpaidAtStart = map[string]error{}
+	for _, path := range j.debts.unpaid() {
+		j.unpaidAtStart[path] = j.debts.failure(path)
 	}
 	return j, harmed, nil
 }

@@ -48,7 +48,7 @@ func newJournalRig(t *testing.T, seed uint64) *rig {
 
 func TestFaultAtEachOperationOfTheJournal(t *testing.T) { faultAtEachOperation(t, newJournalRig) }
 
-func TestFaultsOnTopOfFaultsInTheJournal(t *testing.T) { faultsOnTopOfFaults(t, newJournalRig) }
+func TestFaultsOnTopOfFaultsInTheJournal(t *testing.T) { faultsOnTopOfFaults(t, newJournalRig, 900) }
 
 func (r *rig) operationsOf(do func()) (ops []string) {
 	r.fs.fault = func(_ int, name string) error { ops = append(ops, name); return nil }
@@ -544,7 +544,7 @@ func TestPeekSeesWhatIsOnlyInTheJournal(t *testing.T) {
 }
 
 func TestAFeignedPowerLossInACheckpointTakesNothingThatWasSynced(t *testing.T) {
-	r := newRig(t, 1).withJournal(ringBlocks).roomy()
+	r := newRig(t, 1).withJournal(smallRing).roomy()
 	r.give(100, false, false)
 	r.syncOnly()
 	if err := r.journal.settle(); err != nil {
@@ -557,4 +557,30 @@ func TestAFeignedPowerLossInACheckpointTakesNothingThatWasSynced(t *testing.T) {
 		t.Fatal(err)
 	}
 	r.mustOpen()
+}
+
+// The receipt of a commit that is only in the page cache may reach its file before the frames reach theirs.
+func TestAStartSyncsTheLastCommitBeforeItWritesToAnyLog(t *testing.T) {
+	for seed := range uint64(20) {
+		r := newMirroredRig(t, seed).withJournal(smallRing).roomy()
+		if err := r.journal.settle(); err != nil {
+			t.Fatal(err)
+		}
+		r.fs.fault = faultAt(r.fs.ops+2, 1, 1) // The first lane is written, and its sync fails.
+		r.give(100, false, false)
+		r.settle()
+		segment := r.fs.find(r.w.current().path)
+		segment.refuses, r.fs.fault = true, nil
+		r.fs.onPut = func(n *inode, _ span) {
+			if n == r.fs.find(r.w.receiptPath) {
+				r.fs.fault = faultAt(r.fs.ops+2, 0, 0)
+			}
+		}
+		if err := r.open(); !errors.Is(err, errKilled) {
+			r.failf("the start ended with %v", err)
+		}
+		segment.refuses, r.fs.onPut = false, nil
+		r.fs.root.losePower()
+		r.mustOpen()
+	}
 }

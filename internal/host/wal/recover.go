@@ -144,7 +144,7 @@ func (p *pool) readChain(r *reader) (*history, []*found, error) {
 	}
 	chain, err := h.chain()
 	if err == nil {
-		h.receipted, err = checkReceipt(p.fs, p.dir, chain)
+		err = checkReceipt(p.fs, p.dir, chain)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -192,7 +192,7 @@ func (p *pool) settle(r *reader, h *history, chain []*found) error {
 	var buf []byte
 	var unsettled []*segment
 	for i, f := range chain {
-		if h.unproven(f.name) && f.name.seq > h.receipted { // No slot covers what a checkpoint wrote, so a power cut could ruin it here.
+		if h.mayBeUnsynced(f.name, f.flags) {
 			again, err := r.piece(f)
 			if err != nil {
 				return err

@@ -11,14 +11,10 @@ import (
 func DropUnsynced(dir string) error { return dropUnsynced(osFileSystem{}, dir) }
 
 func dropUnsynced(fsys fileSystem, dir string) error {
-	j := newJournal(fsys, filepath.Clean(dir), fullScale) // What it has shows more pieces to be synced, and a start writes that again.
-	if _, err := j.load(); err != nil {
-		return err
-	}
 	names, err := fsys.List(dir)
 	for _, name := range names {
 		if _, isLog := parseName(name); isLog {
-			err = errors.Join(err, newWriter(paidUp{fsys, j}, filepath.Join(dir, name)).dropUnsynced())
+			err = errors.Join(err, newWriter(fsys, filepath.Join(dir, name)).dropUnsynced())
 		}
 	}
 	return unlessMissing(err)
@@ -52,12 +48,12 @@ func (s *segment) eraseUnproven(fsys fileSystem, h *history) error {
 	}
 	erase := func(offset, length int) { err = errors.Join(err, s.file.Put(span{zeros[:length], offset})) }
 	scanPieces(content, s.marker, func(p piece, offset int) {
-		if h.unproven(p.name) {
+		if h.mayBeUnsynced(p.name, p.flags) {
 			erase(offset, pieceOverhead+len(p.data))
 		}
 	})
 	for turn := range 2 {
-		if slices.ContainsFunc(piecesUnder(s.readSlot(content, turn), content, s.marker), func(p placed) bool { return h.unproven(p.name) }) {
+		if slices.ContainsFunc(piecesUnder(s.readSlot(content, turn), content, s.marker), func(p placed) bool { return h.mayBeUnsynced(p.name, p.flags) }) {
 			erase(s.slotOffset(turn), slotOverhead)
 		}
 	}
