@@ -161,6 +161,12 @@ func printRecovery(w io.Writer, e *v1.GetEdgeResponse) {
 		fmt.Fprintf(w, "Its old quota is fenced until %s; '%s' gives it back sooner. Until then an unknown id may be one that was lost.\n", moment(e.FencedUntil), command)
 		fmt.Fprintf(w, "Its restored log reaches %s. Before this start it was last heard at about %s.\n", pastMoment(e.RestoredTo), pastMoment(e.LastHeard))
 	}
+	for _, f := range slices.Backward(e.Fences) {
+		if f.ShrinksAt != nil {
+			fmt.Fprintf(w, "Its fence shrinks to what its long reservations could use at %s.\n", moment(f.ShrinksAt))
+			break
+		}
+	}
 	if slices.ContainsFunc(e.Fences, (*v1.Fence).GetEarlier) {
 		fmt.Fprintln(w, "It has a fence of an earlier start, which may hold admits that are missing if a disk was lost then.")
 	}
