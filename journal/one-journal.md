@@ -26,8 +26,68 @@ A commit with only one sync can still be dropped whole. The next commit names th
 
 A file that refuses its writes must not fill the journal and stop the other logs. Its bytes are committed again at each checkpoint, reads see them, and its log moves to another segment.
 
+## What it gains
+
+`experiments/commits/run.py` runs three edges that back each other up, each on one core, with TLS, on one virtual disk of a quiet machine. An operation is a reserve, a retry or a release. These are the ranges of three runs by turns, on trusted disks, of the commit that added the journal and the one before it.
+
+| | At 250 a second: syncs; context switches; µs of the core | p50; p99, ms | At 6,000: p50; p99, ms |
+| --- | --- | --- | --- |
+| Each log syncs its own files | 3.37-3.39; 20.8-21.3; 675-733 | 1.21-1.33; 2.7-4.0 | 2.1-2.5; 6.8-8.5 |
+| The journal | 2.29-2.32; 11.4; 509-560 | 0.94-1.05; 2.0-2.1 | 1.6-1.7; 4.86-4.93 |
+
+Counts need no quiet machine. These are one run each, at 250 a second, of whole builds. The last column has this release's other changes too.
+
+| Syncs; context switches for an operation | Before this work | With the journal | With copies that also wait for the edge's next commit |
+| --- | --- | --- | --- |
+| Trusted | 3.86; 24.9 | 2.18; 11.1 | 2.24; 10.5 |
+| Untrusted | 2.93; 18.6 | 1.33; 9.3 | 1.33; 8.6 |
+| `trust_sync` | | | 1.23; 8.4 |
+
+**The aims of 1.9 and 1.0 syncs are missed.** Of a thousand commits in a trusted edge's journal, 780 had a frame of its own, 120 had only copies, and 100 had only the evidence that rides on shipments. That evidence is saved at once, and with two syncs on any disk. Copies that no request takes along within 5 ms must have a sync of their own, or the tail would pass 10 ms. Checkpoints add about one sync in a hundred.
+
+## The second sync
+
+`experiments/commits` times one commit of a block, on the same machine, with ext4 and a virtual disk that has a write cache and no FUA. These are the medians of two runs, in µs.
+
+| Way | Through the page cache | Direct | What it gives up |
+| --- | --- | --- | --- |
+| One copy, one sync: the floor | 207, 219 | 228, 231 | A bad block harms several logs. |
+| Two adjacent copies in one write | 229, 243 | 200, 226 | One lost write takes both. |
+| **Two lanes, one sync:** untrusted, or `trust_sync` | 229, 257 | 283, 350 | A dropped sync takes both. |
+| Two lanes, and then two flushes | 330, 334 | 346, 433 | Both copies are in the drive's cache at once. |
+| Two threads, each with a lane and a sync | 308, 313 | 311, 312 | The same, and the kernel may merge the flushes. |
+| **Two lanes, each with its sync in turn:** the default | 429, 421 | 364, 406 | Nothing. |
+
+So the second copy costs 20 to 40 µs, and the second sync 160 to 200.
+
+- **Two commands at once** save 110 µs, and made two flushes for each commit on an idle device. But Linux merges the flushes that wait behind another, such as a checkpoint's, and nothing tells the caller. And a drive that loses its cache once, as in a reset, would lose both copies, where in turn it has only ever one. That is the very fault that the second sync is for. On a drive without a volatile cache neither objection holds, but that is the drive for `trust_sync`.
+- **Direct writes** gain little with two syncs and lose with one, since the two lanes are then written one after the other. On a drive with FUA, a direct write with `O_DSYNC` would be one command in place of two. We had no such drive.
+- **The next commit's first lane could share the sync of this one's second.** That gives up nothing. A request that just misses a commit would wait for three syncs and not four, about 0.2 ms of the p99. It was not built: the edge would need two frames in flight, and each commit another wake-up, on machines that are short of processor time.
+- **A lane on each of two disks** would also give up nothing. Edges have one.
+
+On ext4 without a journal of its own, a third of these syncs also wrote the inode, since its time had changed. A bare server pays that too.
+
+## What it costs
+
+- It takes 8 MiB of the disk, and a disk with less than 64 MiB free goes without.
+- Each byte of a copy is written three times and of a trusted log four, in whole blocks.
+- A copy that is being refilled gets 64 KiB in each commit, and waits for checkpoints.
+- After a crash, the logs' own files are up to 5 s behind. Tests that damage them call `wal.Checkpoint` first, or the journal would mend the damage.
+- If a start cannot write the last commit again in three tries, it goes on. Should that commit's own sync have failed too, a power cut just then makes a sound log look damaged. That took 2 of 8,500 seeds in which up to a quarter of all writes fail.
+
+## How it was checked
+
+- The crash at each operation, and the faults on top of faults, run with a journal of 64 blocks, with ruined blocks, and with processes that do not use the journal.
+- Each write and each sync of some commits and a checkpoint is taken off the disk in turn, and each block of the journal is flipped or made unreadable. The kernel had no device mapper, so no bad block was a real device's.
+- `TestRealPowerCutsLoseNoFrameThatWasReported` passed 40 cuts on each of ext4 and XFS. It drops the page cache, but no drive's cache. `verify/audit/hosts.sh` now has both file systems, and one region with `trust_sync`.
+- Three chaos seeds in five make one commit at a time for all of a disk's logs.
+- Each of these changes fails a test: no whole block in the journal, one round in a checkpoint, one sync always, passing a checkpoint, forgetting a debt that was refused, no damage for a lost commit, no second write of the last commit, no receipt, no holding back of a flood, and old debts paid to a new log.
+
 ## Wrong turns
 
 - A start wrote the last commit to both lanes again, since it may have come from the page cache. One failed sync and a power cut then ruined both copies of an acknowledged frame. Seed 86 of the test with faults on top of faults found it. A start now rewrites one lane only.
-- A start rewrites the pieces that no later piece calls synced. A slot used to cover those, and after a checkpoint none does. It now believes the receipt, which still reaches its file through the journal.
+- A start rewrites the pieces that no later piece calls synced. A slot used to cover those, and after a checkpoint none does. The first cure believed the receipt, and passed 120 seeds. With 2,400 it failed wherever the receipt could not be opened. A piece now has a flag which says that the journal synced it.
+- The same seeds showed that a commit which failed may still be the last that a start finds. A seal from after the failure then replaced its frames, while its receipt called them synced. A log now writes no seal until it has saved again.
+- They also showed a replay undoing later writes that had passed the journal by, in a file that had refused its debts. Such writes now keep off that file.
+- At first all copies waited when the journal was three quarters full. One refill would so have lengthened the tail of every other edge that the node backs up. A log with a backlog now waits first.
 - The older slot's seal could replace the head of a piece whose last block was ruined, before the newer slot had mended that block. Stale slots made this likely enough for the test to find. The newer slot now goes first.

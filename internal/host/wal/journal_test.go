@@ -509,7 +509,6 @@ func TestALogThatIsSetAsideTakesItsDebtsWithIt(t *testing.T) {
 		t.Fatal(err)
 	}
 	r.w, r.given, r.saved = newWriter(fs, testLog), nil, 0
-	r.w.journal = r.journal
 	r.give(5000, false, false)
 	r.syncOnly()
 	r.fs.root.losePower()
