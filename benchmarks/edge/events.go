@@ -199,7 +199,7 @@ func loseDisk(ctx context.Context, s *site) error {
 }
 
 func endFence(ctx context.Context, s *site) error {
-	return errors.Join(s.command(ctx, "fence", "end", "edge-0", "--yes"),
+	return errors.Join(s.command(ctx, "fence", "end", "edge-0", "--yes", "--never-again"),
 		s.awaitEdge(ctx, "its fence has ended", func(e *v1.GetEdgeResponse) bool { return !slices.ContainsFunc(e.Shares, (*v1.Share).GetFenced) }))
 }
 

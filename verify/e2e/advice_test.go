@@ -75,7 +75,7 @@ func TestStatusAfterAPutBackListsNoRetiredEdgeAndCallsNoEdgeInDoubtOK(t *testing
 	if slices.ContainsFunc(status.Edges, func(e *v1.EdgeSummary) bool { return e.Health == v1.Health_HEALTH_OK }) {
 		t.Fatalf("every edge is in doubt, and it shows %v", status.Edges)
 	}
-	check(t, c.prints("have ended", c.fenceAdvice("status")+" --yes"))
+	check(t, c.prints("have ended", c.fenceAdvice("status")+" --yes --never-again"))
 	eventually(t, func() error { return c.prints("Edges: 3 ok.", "status") })
 }
 

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	v1 "headroom/api/headroomv1"
 	"headroom/client"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
@@ -110,7 +111,7 @@ func TestForeignNodeIsTurnedAway(t *testing.T) {
 	_, stranger := startEdge(t, filepath.Join(theirs, "nodes", "e1"), "--peer-listen", "127.0.0.1:0")
 	eventually(t, func() error { return logHas(ours.logOf("e0"), "turned a peer away") })
 	answer, err := connect(t, stranger, client.Options{}).Admission.Reserve(t.Context(), request("r2", "p"))
-	if status.Code(err) != codes.Unavailable {
+	if answer.GetRejected().GetReason() != v1.Reason_REASON_CATCHING_UP {
 		t.Errorf("a node that was turned away answered %v, %v", answer, err)
 	}
 	_, err = ours.clients["e1"].Reserve(t.Context(), request("r1", "p"))

@@ -317,6 +317,6 @@ func TestFullLinksLoseNoSessionToALostDisk(t *testing.T) {
 	answer, err := reserveOnce(t.Context(), a.client, roomy)
 	check(t, errors.Join(err, unless(answer.GetAdmitted() != nil, "a new id on an empty link gets %v", answer), a.release(t.Context(), roomy.Id)))
 
-	succeeds(t, e.args("fence end "+victim+" --yes")...)
+	succeeds(t, e.args("fence end "+victim+" --yes --never-again")...)
 	e.nothingLost()
 }

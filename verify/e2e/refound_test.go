@@ -26,7 +26,7 @@ func TestFenceEndOutlastsEveryDiskOfItsSteward(t *testing.T) {
 	s := startSiteOf(t, binary, withMachines(siteNetwork(2, trusted), 1))
 	s.admit(victim, 3)
 	s.do(workload.Kill, victim)
-	s.run("fence", "end", victim, "--yes")
+	s.run("fence", "end", victim, "--yes", "--never-again")
 	for _, action := range []workload.Action{workload.Kill, workload.Wipe, workload.Restart} {
 		s.do(action, "m1")
 	}
@@ -84,7 +84,7 @@ func refoundAcrossNewMachine(t *testing.T, machines ...int) {
 	if saved(t, "topology", "--dir", s.dir) != before {
 		t.Error("the topology has changed")
 	}
-	s.run("fence", "end", "all", "--yes")
+	s.run("fence", "end", "all", "--yes", "--never-again")
 	s.fillsUp(rival)
 }
 

@@ -91,7 +91,7 @@ func TestTheReleasedClientsSessionsSurvive(t *testing.T) {
 			return s.serves(victim, "/healthz", http.StatusServiceUnavailable, "'headroom fence end n1'")
 		})
 		check(t, s.serves(victim, "/metrics", http.StatusOK, `headroom_admits_nothing{cause="fence"} 1`))
-		check(t, s.prints("have ended", s.fenceAdvice("status "+victim)+" --yes"))
+		check(t, s.prints("have ended", s.fenceAdvice("status "+victim)+" --yes --never-again"))
 		check(t, s.serves(victim, "/healthz", http.StatusOK, "ok"))
 		s.sessionsRenew(copied, tail)
 	})

@@ -79,9 +79,10 @@ func TestADeadEdgesQuotaIsFreedButACutOffOnesIsNot(t *testing.T) {
 	c.do(workload.PowerOff, "e1")
 	c.advises("fence end e1")
 	fails(t, "needs it running", c.args("fence end e1 --keep-restored --yes")...)
+	fails(t, "--never-again", c.args("fence end e1 --yes")...)
 	c.rejects("e2", "2Gbps")
 
-	check(t, c.prints("have ended", "fence end e1 --yes"))
+	check(t, c.prints("have ended", "fence end e1 --yes --never-again"))
 	c.admits("after", "e2", "9Gbps")
 	c.do(workload.Heal, "all")
 	c.do(workload.Restart, "e1")
@@ -147,8 +148,9 @@ func TestAFleetThatIsDeclaredPutBackSpendsNothingTwice(t *testing.T) {
 		check(t, c.prints("is refounded", "refound --yes", steward))
 	}
 	check(t, c.awaitReady())
+	fails(t, "--never-again", c.args("fence end all --yes")...)
 	c.rejects("e2", "9Gbps")
-	check(t, c.prints("have ended", "fence end all --yes"))
+	check(t, c.prints("have ended", "fence end all --yes --never-again"))
 	c.admits("after", "e2", "9Gbps")
 }
 

@@ -180,9 +180,10 @@ func TestUpFollowsApplyAndRetire(t *testing.T) {
 	stranger := connect(t, retired.API, client.Options{})
 	eventually(t, func() error {
 		answer, err := stranger.Admission.Reserve(t.Context(), request("r2", "p"))
-		if err == nil {
+		if err == nil && answer.GetRejected().GetReason() != v1.Reason_REASON_CATCHING_UP {
 			t.Fatalf("a node that was turned away answered %v", answer)
 		}
+		_, err = stranger.Admission.Get(t.Context(), &v1.GetRequest{Id: "r2"})
 		return unless(status.Code(err) == codes.Unavailable && strings.Contains(err.Error(), "cannot know yet"), "got %v", err)
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 // downtime is what stopwatches have shown of that.
 type downtime struct {
+	from      unit.Time // The log was last written then.
 	sightings []Sighting
 	furthest  span // This is the measure that puts the time latest.
 	byBattery span
@@ -56,15 +57,16 @@ func (c *Clock) Behind() (_ time.Duration, measured bool) {
 // since. The clock then goes on like one that was cut off all along. It does so only for a downtime within some limit,
 // and takes its last agreement to be that old.
 func (c *Clock) Reckon(limit time.Duration) {
-	s := c.count.downtime.byBattery
-	if c.adopted || c.Disputed() || s == (span{}) || s.length > limit || !c.plausible(s.origin) {
+	d := &c.count.downtime
+	s := d.byBattery
+	if c.adopted || c.Disputed() || s == (span{}) || (s.origin+unit.Time(c.mono)).Sub(d.from) > limit || !c.plausible(s.origin) {
 		return
 	}
 	c.origin, c.adopted, c.borrowed = s.origin, true, true
 	if c.wall.Sub(s.origin).Abs() <= Accuracy {
 		c.adoptWall()
 	}
-	c.trusted, c.reckoned, c.lowest, c.agreed = true, true, c.wall, agreement{c.mono.Add(-limit), s.origin}
+	c.trusted, c.reckoned, c.lowest, c.agreed = true, true, c.wall, agreement{c.mono.Add(-max(limit, s.length)), s.origin}
 	c.tick()
 	c.sightBattery()
 }

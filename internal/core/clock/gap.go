@@ -84,7 +84,7 @@ func (k *Count) goOn(log Account, now moment) {
 func (k *Count) reopen(log Account, now moment) {
 	k.leaps, k.ahead, k.since = log.Leaps, 0, tape{sightings: slices.Clone(log.Sightings)}
 	k.since.read(Reading{k.own, now.mono}, now.mono)
-	k.downtime = downtime{sightings: log.Sightings}
+	k.downtime = downtime{from: log.Reaches, sightings: log.Sightings}
 	k.downtime.read(Reading{k.own, now.mono}, now.mono)
 	k.openGap(now)
 	k.setLast(leapTo(now.time, now.time.Sub(log.Reaches)))

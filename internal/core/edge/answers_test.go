@@ -174,7 +174,7 @@ func TestAnOldDiskCallsNothingInvalidByItsOldPlan(t *testing.T) {
 	c.Machines[0].Disk.RollBack(old)
 	c.cutOff[0] = true
 	c.start(0)
-	if a := c.ask(0, r); a.Outcome != call.Unavailable || !c.node(0).Edge().PlanUnsure {
+	if a := c.ask(0, r); a.Reason != call.CatchingUp || !c.node(0).Edge().PlanUnsure {
 		t.Fatalf("the repeat is answered %+v", a)
 	}
 	c.cutOff[0] = false

@@ -28,7 +28,7 @@ func TestANewFolderWaitsForTheOnlyBackupThatHasItsClose(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, network{edges: 12})
+			c := newCluster(t, network{edges: 12, untrusted: story.old != world.Healthy}) // A trusted disk's close counts only once it has that.
 			m, backups := c.Machines[0], c.node(0).Plan().Nodes[0].Backups
 			c.must(0, c.reserve("tv", mbps))
 			c.Run(time.Second)

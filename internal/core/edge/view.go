@@ -18,7 +18,7 @@ func (r *Runner) undecided(request *call.Request) *call.Answer {
 	case view.Superseded:
 		return &superseded
 	}
-	if request.Op == call.Reserve && r.plan.LongestLease() > 0 {
+	if request.Op == call.Reserve {
 		return &call.Answer{Outcome: call.Rejected, Reason: call.CatchingUp, RetryAfter: quota.RetrySoon}
 	}
 	return &call.Answer{Outcome: call.Unavailable, Cause: "the edge cannot know yet: it is waiting for " + r.progress().Waiting}

@@ -8,8 +8,7 @@ import (
 
 // LeaseOf is how long after a steward's word an edge may still spend its quota if it has rebooted. Only a trusted disk may at all.
 func (p *Plan) LeaseOf(edge unit.NodeID) time.Duration {
-	const given = false // The fault tests do not allow for leases yet.
-	if n := &p.Nodes[edge]; !given || n.TrustDisk != TrustAlways || n.StewardMachine || !p.Allows(GrowthFeatures) {
+	if n := &p.Nodes[edge]; n.TrustDisk != TrustAlways || n.StewardMachine || !p.Allows(GrowthFeatures) {
 		return 0
 	}
 	return p.Lease

@@ -115,10 +115,12 @@ const CatchingUp = "REASON_CATCHING_UP"
 // LeavesOpen reports whether a rejection says nothing of earlier attempts. The release 0.8.0 says so only by the reason.
 func (o Op) LeavesOpen() bool { return o.MayBeLive || o.Reason == CatchingUp }
 
-// Decided reports whether the edge answered from its book. One that has yet to take a log rejects a Reserve, and names no link.
+// Starting reports whether the call was rejected by an edge that had yet to take a log, and so names no link.
+func (o Op) Starting() bool { return o.Call == Reserve && o.Reason == CatchingUp && o.Link == "" }
+
+// Decided reports whether the edge answered from its book.
 func (o Op) Decided() bool {
-	starting := o.Call == Reserve && o.Reason == CatchingUp && o.Link == ""
-	return !starting && o.Outcome != Uncertain && o.Outcome != Unsent && o.Outcome != Shed && o.Outcome != Invalid && o.Outcome != Denied && o.Outcome != Stranger
+	return !o.Starting() && o.Outcome != Uncertain && o.Outcome != Unsent && o.Outcome != Shed && o.Outcome != Invalid && o.Outcome != Denied && o.Outcome != Stranger
 }
 
 // Choices are the terms that the call would accept, best first.

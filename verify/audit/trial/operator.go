@@ -195,7 +195,7 @@ func (s *stage) refound(stewards []traffic.Steward) {
 // endFence leaves the edge a second to be fenced, while most of what it restores is still live.
 func (s *stage) endFence(edge string) {
 	s.wait(1)
-	s.operate(history.Fault{Kind: history.FenceEnded, Label: "fence end", Edges: []string{edge}}, "fence", "end", edge, "--yes")
+	s.operate(history.Fault{Kind: history.FenceEnded, Label: "fence end", Edges: []string{edge}}, s.neverAgain("fence", "end", edge, "--yes")...)
 }
 
 func (s *stage) retire(edge string) {
@@ -250,4 +250,12 @@ func (s *stage) rerouted(region, path string, links ...string) history.Network {
 		}
 	}
 	return plan
+}
+
+// neverAgain spares a command the wait for a trusted disk's lease. That is true here, since each edge runs from the only disk that it has left.
+func (s *stage) neverAgain(args ...string) []string {
+	if s.network.Edges[0].TrustDisk {
+		return append(args, "--never-again")
+	}
+	return args
 }

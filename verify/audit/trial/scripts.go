@@ -36,9 +36,9 @@ var Quiet = Trial{
 func Together(mixes uint64) []Trial {
 	trials := slices.Clone(scripted)
 	for n := range mixes {
-		trials = append(trials, mixed(n+1), storm(n+1), powerCuts(n+1))
+		trials = append(trials, mixed(n+1), storm(n+1), powerCuts(n+1), cabinets(n+1))
 	}
-	return slices.Concat(upgrades, []Trial{night}, fronted, trials, operated, started, recovered, featured, bare, handed, seated, combined)
+	return slices.Concat(upgrades, []Trial{alone, night}, fronted, trials, operated, started, recovered, featured, bare, handed, seated, combined)
 }
 
 // scripted are the trials of one fault at a time.

@@ -184,10 +184,7 @@ func (s *stage) keepFence(target string, flags ...string) {
 	if flags != nil {
 		f.Label = "keep with " + flags[0]
 	}
-	if s.network.Edges[0].TrustDisk { // Each has one disk left, which it runs from.
-		flags = append(flags, "--never-again")
-	}
-	s.operate(f, append([]string{"fence", "end", target, "--keep-restored", "--yes"}, flags...)...)
+	s.operate(f, append([]string{"fence", "end", target, "--keep-restored", "--yes"}, s.neverAgain(flags...)...)...)
 }
 
 // clone fails an edge over to a copy of its disk at new addresses. The original goes on unheard for

@@ -76,3 +76,10 @@ func (j *judge) checkAlone(f, cut history.Fault, edge string) {
 		j.violate(StopsCutOff, "%v: alone, it admitted only %d of %d on a link with room", f, admits, tries)
 	}
 }
+
+// mayBeStarting reports whether a fault had ended or may have restarted a call's edge by the time of its answer.
+func (j *judge) mayBeStarting(op *history.Op) bool {
+	return slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
+		return f.Start < op.Done && (f.Kills() && f.Hits(op.Edge) || f.Kind == history.Refounded || f.Kind == history.Replanned)
+	})
+}

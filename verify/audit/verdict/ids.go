@@ -237,6 +237,9 @@ func (j *judge) checkAnswer(s story, op *history.Op) (Name, string) {
 		}
 		return WrongAnswer, "was valid"
 	case history.Rejected:
+		if op.Starting() && j.mayBeStarting(op) {
+			break
+		}
 		// A repeat is about the reservation as it stands, which a Modify may have moved.
 		if op.Link == "" || op.Call == history.Reserve && !slices.ContainsFunc(s, func(o *history.Op) bool {
 			meant := o == op || o.Call == history.Modify && mayHaveApplied(o) && !precedes(op, o)

@@ -113,7 +113,7 @@ func TestADeadEdgesTrafficIsCountedOnTheWayRound(t *testing.T) {
 	c.Do(workload.Kill, "e1")
 	c.Headroom("outage", "add", "CROSS")
 	c.refuses("LAST/east", reserve("small", "e2", "100Mbps")...)
-	c.prints("freed", "fence", "end", "e1", "--yes")
+	c.prints("freed", "fence", "end", "e1", "--yes", "--never-again")
 	c.prints("EXPIRES", reserve("small", "e2", "100Mbps")...)
 }
 

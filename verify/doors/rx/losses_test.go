@@ -70,7 +70,7 @@ func TestFreeingADeadEdgesQuotaAbortsItsCalls(t *testing.T) {
 	p.opens()
 	n.Do(workload.Kill, "e1")
 	rig.Check(t, n.isNotForfeited())
-	n.Headroom("fence", "end", "e1", "--yes")
+	n.Headroom("fence", "end", "e1", "--yes", "--never-again")
 	g.counts(`aborts_total{cause="lost"} 1`)
 	p.agreesToAbort()
 	n.Do(workload.Restart, "e1")
@@ -86,7 +86,7 @@ func TestARestartedGatewayWithATenantsTokenAbortsADeadEdgesCalls(t *testing.T) {
 	n.Do(workload.Kill, "e1")
 	rig.Check(t, g.Stop(syscall.SIGTERM))
 	p := n.gatewayAt(address, "--credential", credential).connect()
-	n.Headroom("fence", "end", "e1", "--yes")
+	n.Headroom("fence", "end", "e1", "--yes", "--never-again")
 	p.agreesToAbort()
 }
 

@@ -87,6 +87,9 @@ func (l *Frames) writeFrame(now unit.Mono, compacting bool) {
 	f := l.Log.Write(now, base, trim)
 	l.compaction.count(f)
 	l.inFlight = append(l.inFlight, wire.Part{End: end, Frame: f})
+	if trim { // The log is shorter from here on, and what it has of a copy's size must go by that.
+		l.MeasureSpace()
+	}
 }
 
 // gatherUntil is how long the records of sliced work may wait for a request's frame. With a sync for each slice

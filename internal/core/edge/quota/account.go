@@ -128,20 +128,23 @@ func (q *Accounts) serve(now unit.Mono, a *account) {
 	case !a.checkedIn:
 		a.wake = q.checkIn(now, a)
 	default:
-		if a.news || a.end.Due(now) || now >= a.renewAt {
+		if now >= a.newsAt() || a.end.Due(now) || now >= a.renewAt {
 			q.report(now, a, false)
 		}
-		owes := func() bool { return a.lines.Owed() && a.end.MayPage() && len(a.outbox) < maxOutbox && !a.offering }
+		owes := func() bool {
+			return a.lines.Owed() && !a.waitsToRide(now) && a.end.MayPage() && len(a.outbox) < maxOutbox && !a.offering
+		}
 		for turn := q.pacer.RareTurn(); owes() && turn.Lasts(); {
 			q.report(now, a, true)
 		}
-		a.wake = min(a.end.Wake(), a.renewAt)
+		a.wake = min(a.end.Wake(), a.renewAt, a.newsAt())
 	}
 	n := 0
 	for ; n < len(a.outbox) && a.outbox[n].after <= q.log.Synced(); n++ {
 		q.noteSent(a, a.outbox[n].message)
 	}
 	if a.epoch != 0 {
+		a.restateSome(now)
 		q.markAccount(a)
 	}
 	for _, o := range a.outbox[:n] {

@@ -82,8 +82,8 @@ func (q *Accounts) goOnUnchecked(a *account) {
 	if a.heard == nil {
 		a.end.GiveUp()
 	}
-	a.mark.pages = a.everyPage()
-	a.wake, q.CoverChanged = 0, true
+	q.restate(a)
+	q.CoverChanged = true
 	q.touchAll()
 }
 

@@ -2,10 +2,11 @@ package quota
 
 import (
 	"slices"
+	"time"
 
-	"headroom/internal/core/codec"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/edge/record"
+	"headroom/internal/core/unit"
 )
 
 // A trusted disk's log has the accounts too, for a run that follows a reboot. The logged quota never exceeds the ledger's:
@@ -13,9 +14,9 @@ import (
 
 // accountLog is how far the log is behind an account.
 type accountLog struct {
-	written markedAccount
-	pages   []sharePage // These have changed.
-	lowered bool        // One of them has less than the steward has been told of.
+	unstated []sharePage // The log of this run has yet to get these afresh.
+	lowered  bool        // A share has less than the steward has been told of,
+	needBy   unit.Mono   // and gets a frame of its own then.
 }
 
 // followTrust begins or ends the logging of the accounts.
@@ -24,35 +25,72 @@ func (q *Accounts) followTrust() {
 	if logs == q.logs {
 		return
 	}
-	q.logs, q.logBehind = logs, logs
+	q.logs, q.changed = logs, nil
 	for _, a := range q.accounts {
 		a.log, a.gate = accountLog{}, max(a.gate, q.log.Latest()) // No return may pass the state that voids the logged accounts.
-		if logs {
-			a.log.pages = a.everyPage()
+		if a.epoch != 0 {
+			q.restate(a)
 		}
 	}
 }
 
-func (a *account) everyPage() (pages []sharePage) {
+// restate has the boot mark and the log get all of an account again, a few pages in each step.
+func (q *Accounts) restate(a *account) {
+	if !q.logs && a.checkedIn {
+		return
+	}
+	var pages []sharePage
 	for _, s := range a.shares {
 		pages = append(pages, s.page())
 	}
 	slices.Sort(pages)
-	return slices.Compact(pages)
+	a.log.unstated, a.mark.written, a.wake = slices.Compact(pages), markedAccount{}, 0
 }
 
-// logLater has the next frame take a page, whenever that is written.
-func (q *Accounts) logLater(a *account, p sharePage) {
-	if q.logs && !slices.Contains(a.log.pages, p) {
-		a.log.pages, q.logBehind = append(a.log.pages, p), true
+func (a *account) restateSome(now unit.Mono) {
+	const pagesInAStep = 8
+	n := min(len(a.log.unstated), pagesInAStep)
+	a.mark.pages, a.log.unstated = append(a.mark.pages, a.log.unstated[:n]...), a.log.unstated[n:]
+	if len(a.log.unstated) > 0 {
+		a.wake = now
+	}
+}
+
+// logLater has the next frame take a part of an account, whenever that is written.
+func (q *Accounts) logLater(key disk.LogID, value []byte) {
+	if q.logs {
+		q.changed.Take(record.Account{Kind: key.Kind, N: key.N, Value: value})
 	}
 }
 
 // logFirst keeps the account's next report back until the log has what the share has given up.
 func (q *Accounts) logFirst(s *Share) {
-	q.logLater(s.account, s.page())
-	s.account.log.lowered = q.logs
+	if !q.logs {
+		return
+	}
+	a := s.account
+	if !a.log.lowered {
+		a.log.needBy = q.clock.Mono().Add(ridePatience)
+	}
+	a.mark.note(s)
+	a.log.lowered, a.wake = true, 0
 }
+
+// ridePatience is how long a return that nobody has asked for waits for a frame that is written anyway.
+const ridePatience = time.Second
+
+// newsAt is when an account's news may be reported, if nothing else calls for a report.
+func (a *account) newsAt() unit.Mono {
+	switch {
+	case !a.news:
+		return unit.Never
+	case a.log.lowered && !a.urgent:
+		return a.log.needBy
+	}
+	return 0
+}
+
+func (a *account) waitsToRide(now unit.Mono) bool { return a.news && now < a.newsAt() }
 
 // awaitLog comes before a report is made.
 func (q *Accounts) awaitLog(a *account) {
@@ -63,37 +101,29 @@ func (q *Accounts) awaitLog(a *account) {
 }
 
 // Changed returns the parts of the accounts that the frame which is being ended must have.
-func (q *Accounts) Changed() (parts []record.Account) {
-	if !q.logBehind {
+func (q *Accounts) Changed() record.Accounts {
+	changed := q.changed
+	if changed == nil {
 		return nil
 	}
-	q.logBehind = false
-	add := func(key disk.LogID, v any) {
-		parts = append(parts, record.Account{Kind: key.Kind, N: key.N, Value: codec.Marshal(v)})
-	}
+	q.changed = nil
 	for _, a := range q.accounts {
-		if a.log.lowered {
-			a.gate = q.log.Next()
+		if a.log.lowered && len(a.mark.pages) == 0 {
+			a.log.lowered, a.gate, a.wake = false, q.log.Next(), 0
 		}
-		if a.epoch != 0 {
-			for _, p := range a.log.pages {
-				add(a.pageKey(p), q.markedPage(a, p, (*Share).asLogged))
-			}
-			if m := q.markedAccount(a); m != a.log.written {
-				a.log.written = m
-				add(a.markKey(), &a.log.written)
-			}
-		}
-		a.log.pages, a.log.lowered = a.log.pages[:0], false
 	}
-	return parts
+	return changed
 }
 
-// asLogged has every return, sent or not, since the frame also has the releases behind it.
-func (s *Share) asLogged() markedShare {
-	m := s.asMarked()
-	if m.Returned = s.returned; s.long != nil {
-		m.Long = s.long.totals
+// asLogged turns a page of the boot mark into the log's, and reports whether they differ. That has every return,
+// sent or not, since its frame also has the releases behind it.
+func (q *Accounts) asLogged(page *markedPage) (differs bool) {
+	for i, marked := range page.Shares {
+		m, s := &page.Shares[i], q.shares[marked.Link]
+		if m.Returned = s.returned; s.long != nil {
+			m.Long = s.long.totals
+		}
+		differs = differs || *m != marked
 	}
-	return m
+	return differs
 }

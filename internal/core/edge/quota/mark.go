@@ -98,13 +98,19 @@ func (m *accountMark) note(s *Share) {
 // markAccount writes what has changed of an account. The log's next frame gets the same.
 func (q *Accounts) markAccount(a *account) {
 	for _, p := range a.mark.pages {
-		q.env.Remember(a.pageKey(p), codec.Marshal(q.markedPage(a, p, (*Share).asMarked)))
-		q.logLater(a, p)
+		page := q.markedPage(a, p)
+		value := codec.Marshal(page)
+		if q.env.Remember(a.pageKey(p), value); q.logs && q.asLogged(page) {
+			value = codec.Marshal(page)
+		}
+		q.logLater(a.pageKey(p), value)
 	}
 	a.mark.pages = a.mark.pages[:0]
 	if m := q.markedAccount(a); m != a.mark.written {
-		a.mark.written, q.logBehind = m, q.logs
-		q.env.Remember(a.markKey(), codec.Marshal(&a.mark.written))
+		a.mark.written = m
+		value := codec.Marshal(&a.mark.written)
+		q.env.Remember(a.markKey(), value)
+		q.logLater(a.markKey(), value)
 	}
 }
 
@@ -116,16 +122,16 @@ func (q *Accounts) markedAccount(a *account) markedAccount {
 	return markedAccount{Of: q.markedEpoch(a), CheckedIn: a.checkedIn, Horizon: a.horizon, Leader: a.Leader, Lease: a.lease.until, Soon: a.soon.at}
 }
 
-func (q *Accounts) markedPage(a *account, p sharePage, as func(*Share) markedShare) *markedPage {
+func (q *Accounts) markedPage(a *account, p sharePage) *markedPage {
 	page := &markedPage{Of: q.markedEpoch(a)}
 	for i := range unit.LinkID(linksPerPage) {
 		link := q.shares[unit.LinkID(p)*linksPerPage+i]
 		if link == nil || link.account != a {
 			continue
 		}
-		page.Shares = append(page.Shares, as(link))
+		page.Shares = append(page.Shares, link.asMarked())
 		for _, limit := range link.Limits() {
-			page.Shares = append(page.Shares, as(limit))
+			page.Shares = append(page.Shares, limit.asMarked())
 		}
 	}
 	q.pacer.Spend(linksPerPage*work.Glance + work.Cost(len(page.Shares))*work.Lookup)
@@ -147,6 +153,7 @@ func (q *Accounts) ResumeAccounts(b disk.Boot) {
 		if ours && m.CheckedIn { // A check-in would fetch the ledger's totals, which lack the returns that are still on their way under this run.
 			q.resumeAccount(a, m, b)
 			q.welcome(a)
+			q.restate(a) // The log may lack a grant that was only marked.
 			continue
 		}
 		a.succession.open = a.Group.Generation > 0

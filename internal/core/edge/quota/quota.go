@@ -94,9 +94,9 @@ type Accounts struct {
 
 	unsorted bool // See BeginSorting.
 
-	kept      keptAccounts
-	logs      bool // The log has the accounts,
-	logBehind bool // and lacks some change to them.
+	kept    keptAccounts
+	logs    bool            // The log has the accounts,
+	changed record.Accounts // and its next frame must have these parts.
 
 	unlogged record.Witnesses
 	logAt    unit.Mono // They need a frame from then on.

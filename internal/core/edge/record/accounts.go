@@ -2,7 +2,6 @@ package record
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"headroom/internal/core/disk"
@@ -29,9 +28,11 @@ func (all *Accounts) Take(a Account) (news bool) {
 	return news
 }
 
-func (c *Encoder) accounts(all Accounts) {
-	byKey := func(a, b disk.LogID) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.N, b.N)) }
-	for _, key := range slices.SortedFunc(maps.Keys(all), byKey) {
-		c.Note(NoteAccount, &Account{key.Kind, key.N, all[key]})
+// Sorted lists the parts by their keys.
+func (all *Accounts) Sorted() (parts []Account) {
+	for key, value := range *all {
+		parts = append(parts, Account{key.Kind, key.N, value})
 	}
+	slices.SortFunc(parts, func(a, b Account) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.N, b.N)) })
+	return parts
 }

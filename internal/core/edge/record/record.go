@@ -147,7 +147,6 @@ type Head struct {
 	Unconfirmed unit.Time
 	Redating    bool
 	Burials     []Burials
-	Accounts    Accounts
 }
 
 // BeginEra lets the records from here on be read without any before them, as at a base or a start.
@@ -161,7 +160,6 @@ func (c *Encoder) BeginEra(h *Head) {
 	for i := range h.Burials {
 		c.Note(NoteBurials, &h.Burials[i])
 	}
-	c.accounts(h.Accounts)
 	c.Marks(NoteListed, h.Listed...)
 	if h.Unconfirmed != 0 {
 		c.Word(NoteUnconfirmed, uint64(h.Unconfirmed))

@@ -41,6 +41,8 @@ type Image struct {
 	Memory    Memory
 	Room      int // Its reservations and ended ids may count as so many bytes of memory.
 
+	accountBytes int // A base has last taken so many for the Accounts.
+
 	unconfirmed unit.Time // No peer has confirmed the time since the releases from then on. It is zero if there are none.
 	redating    bool      // The time has leapt, and some tombstones may still have their dates from before.
 
@@ -62,7 +64,7 @@ func NewImage(has Memory) *Image {
 
 func (m *Image) Head() *record.Head {
 	return &record.Head{
-		State: *m.State, Watermark: m.Watermark, Events: m.History.Note(), Accounts: m.Accounts,
+		State: *m.State, Watermark: m.Watermark, Events: m.History.Note(),
 		Links: m.Links, Listed: slices.Collect(maps.Keys(m.listed)), Unconfirmed: m.unconfirmed, Redating: m.redating, Burials: m.Burials.After(m.Watermark),
 	}
 }
@@ -254,7 +256,7 @@ func (l *linkStates) take(state wire.LinkState) bool {
 // Worth is how many bytes it takes to restate the tables.
 func (m *Image) Worth() int {
 	live, dead := m.Book.RecordBytes()
-	return live + dead + m.Routes.Memory/8 + worthOf(m.overflow.loggedBytes())
+	return live + dead + m.Routes.Memory/8 + worthOf(m.overflow.loggedBytes()) + m.accountBytes
 }
 
 // OwedToEnds is how many bytes it takes to end every live entry, and to restate its tombstone.

@@ -23,12 +23,13 @@ type Store struct {
 	clock *clock.Clock
 	pacer *work.Pacer
 
+	accountsDue  bool       // The next frame must have all of the accounts.
 	stateDue     bool       // The next frame must have the state.
 	lostReleases fair.Seats // See RememberRelease.
 
 	SpareWorth func() int // The log and the memory can well afford so much more Worth.
 
-	ChangedAccounts func() []record.Account // It returns the parts that the next frame must have.
+	ChangedAccounts func() record.Accounts // It returns the parts that the next frame must have.
 
 	Branch uint64 // Unless it is zero, the next event begins a stream of this name.
 }
@@ -37,6 +38,7 @@ type Store struct {
 func (rec *Store) BeginEra() {
 	rec.Book.Unstate()
 	rec.enc.BeginEra(rec.Head())
+	rec.accountsDue = true // They end the frame, since a compaction restates as much as a frame holds so far.
 }
 
 // spendOn counts the work of noting a route, if a record that names it has to.
@@ -106,16 +108,25 @@ func (rec *Store) logAccounts() {
 	if !rec.State.Trusted {
 		rec.Accounts = nil
 	}
-	for _, a := range rec.ChangedAccounts() {
-		if news := rec.Accounts.Take(a); news {
+	if changed := rec.ChangedAccounts(); changed != nil {
+		for _, a := range changed.Sorted() {
+			if news := rec.Accounts.Take(a); news && !rec.accountsDue {
+				rec.enc.Note(record.NoteAccount, &a)
+			}
+		}
+	}
+	if rec.accountsDue {
+		before := rec.log.Pending()
+		for _, a := range rec.Accounts.Sorted() {
 			rec.enc.Note(record.NoteAccount, &a)
 		}
+		rec.accountsDue, rec.accountBytes = false, rec.log.Pending()-before
 	}
 }
 
 // Open readies a replayed image for a run.
 func Open(m *Image, log *commitlog.Log, c *clock.Clock, pacer *work.Pacer) *Store {
-	rec := &Store{Image: m, enc: record.NewEncoder(log), log: log, clock: c, pacer: pacer, ChangedAccounts: func() []record.Account { return nil }}
+	rec := &Store{Image: m, enc: record.NewEncoder(log), log: log, clock: c, pacer: pacer, ChangedAccounts: func() record.Accounts { return nil }}
 	m.noted, rec.count.measures = nil, c.Count().Measures()
 	m.listed.Recall(&m.Routes)
 	return rec

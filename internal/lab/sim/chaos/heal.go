@@ -69,6 +69,9 @@ func (t *trial) heal() {
 	if !t.longTerms() && t.chance(0.05) {
 		t.forfeitAlone()
 	}
+	if t.focus == cabinets {
+		t.rebootAlone()
+	}
 	t.endOutages()
 	if t.chance(0.08) {
 		t.moveInTurn()

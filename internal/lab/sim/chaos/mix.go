@@ -23,6 +23,7 @@ const (
 	trusted                       // see trusted.go
 	lists                         // see lists.go
 	tails                         // see tails.go
+	cabinets                      // see alone.go
 )
 
 // drawFocus makes a seed's first draws.
@@ -34,6 +35,8 @@ func drawFocus(r *rand.Rand) focus {
 		return vigil
 	case share < 0.25:
 		return tails
+	case share < 0.32:
+		return cabinets
 	}
 	return pick(r, 0, 0, 0, 0, 0, disks, disks, clones, clones, clocks, lists, members, members, refoundings, refoundings, refoundings, medleys, medleys, medleys, medleys)
 }
@@ -61,37 +64,37 @@ var refoundingPlots = []fault{
 
 var faults = append([]fault{
 	{"bad network", 3, clones | disks | clocks | members | refoundings | trusted | lists, (*trial).badNetwork},
-	{"partition", 4, clones | disks | clocks | members | refoundings | trusted, (*trial).partition},
+	{"partition", 4, cabinets | clones | disks | clocks | members | refoundings | trusted, (*trial).partition},
 	{"one-way partition", 3, clones | disks | members | refoundings | trusted | lists, (*trial).oneWayPartition},
 	{"pause", 3, clocks | trusted, (*trial).pause},
 	{"pause in mid-step", 3, members | trusted, (*trial).pauseInStep},
 	{"crash", 4, clones | disks | clocks | members | refoundings | trusted | lists, (*trial).crash},
-	{"crash in mid-step", 4, clones | disks | members | trusted | lists, (*trial).crashInStep},
+	{"crash in mid-step", 4, cabinets | clones | disks | members | trusted | lists, (*trial).crashInStep},
 	{"crash of many", 1, disks | members | trusted, (*trial).crashMany},
-	{"clean stop", 2, clones | disks | members | refoundings | trusted | lists, (*trial).stop},
-	{"power loss in a clean stop", 2, clones | members | trusted, (*trial).cutStopShort},
-	{"blackout", 2, clocks | members | trusted, (*trial).blackout},
-	{"stalled disk", 2, members | trusted, func(t *trial) bool { return t.breakDisk(world.Stalled) }},
+	{"clean stop", 2, cabinets | clones | disks | members | refoundings | trusted | lists, (*trial).stop},
+	{"power loss in a clean stop", 2, cabinets | clones | members | trusted, (*trial).cutStopShort},
+	{"blackout", 2, cabinets | clocks | members | trusted, (*trial).blackout},
+	{"stalled disk", 2, cabinets | members | trusted, func(t *trial) bool { return t.breakDisk(world.Stalled) }},
 	{"full disk", 2, 0, func(t *trial) bool { return t.breakDisk(world.Full) }},
 	{"corrupt log", 2, disks | members, (*trial).corrupt},
 	{"wiped disk", 2, clones | disks | clocks | members | refoundings | lists, (*trial).wipe},
 	{"old copy", 2, disks | members | refoundings, (*trial).restoreCopy},
-	{"rollback in place", 4, disks | members | refoundings | lists, (*trial).rollBack},
+	{"rollback in place", 4, cabinets | disks | members | refoundings | lists, (*trial).rollBack},
 	{"zeroed tail", 3, clones | disks, (*trial).zeroTail},
-	{"snapshot put back while cut off", 3, clones | disks | refoundings, (*trial).undoUnheard},
+	{"snapshot put back while cut off", 3, cabinets | clones | disks | refoundings, (*trial).undoUnheard},
 	{"clone", 4, clocks | clones | members | refoundings, (*trial).clone},
 	{"planned move", 2, clones | refoundings, (*trial).move},
-	{"disk that dies", 2, clones | disks | refoundings, (*trial).replaceDeadDisk},
+	{"disk that dies", 2, cabinets | clones | disks | refoundings, (*trial).replaceDeadDisk},
 	{"two starts from one closed disk", 3, clones | refoundings, (*trial).startTwice},
 	{"crash behind a stalled disk", 4, clones | disks | members | trusted, (*trial).crashUnsynced},
 	{"messages that outlive a run", 4, clones | disks | refoundings, (*trial).outliveRun},
-	{"return that outlives a run", 3, trusted, (*trial).returnLate},
+	{"return that outlives a run", 3, cabinets | trusted, (*trial).returnLate},
 	{"wipe while cut off", 2, disks | refoundings, (*trial).wipeUnshipped},
 	{"disk lost in a rush", 1, disks, (*trial).loseDiskInRush},
 	{"incarnations that backups miss", 2, disks | refoundings, (*trial).liveUnseen},
 	{"rollback that changes sides", 3, members, (*trial).forgetCommits},
 	{"rollback while cut off", 3, disks, (*trial).undoChanges},
-	{"clock step", 3, disks | clocks, (*trial).stepClock},
+	{"clock step", 3, cabinets | disks | clocks, (*trial).stepClock},
 	{"clock slew", 3, clocks, (*trial).slewClock},
 	{"sound clocks corrected", 2, clocks | trusted, (*trial).wander},
 	{"lopsided delay", 3, clocks | trusted, (*trial).lopsidedDelay},
@@ -100,14 +103,14 @@ var faults = append([]fault{
 	{"suspension of many", 1, clocks, (*trial).suspendMany},
 	{"freezes under a wrong clock", 3, clocks, (*trial).freezeOften},
 	{"fibre cut", 6, disks | clones | members | refoundings | trusted, (*trial).cutFibre},
-	{"plan change", 4, disks | members | refoundings | trusted | lists, (*trial).changePlan},
+	{"plan change", 4, cabinets | disks | members | refoundings | trusted | lists, (*trial).changePlan},
 	{"retirement", 3, members | refoundings, (*trial).retire},
-	{"fence ended", 4, clones | disks | members | refoundings | lists, (*trial).endFence},
-	{"dead edge freed", 1, clones | disks | refoundings, (*trial).forfeit},
-	{"disks vouched for", 2, disks | members, (*trial).vouchForDisks},
+	{"fence ended", 4, cabinets | clones | disks | members | refoundings | lists, (*trial).endFence},
+	{"dead edge freed", 1, cabinets | clones | disks | refoundings, (*trial).forfeit},
+	{"disks vouched for", 2, cabinets | disks | members, (*trial).vouchForDisks},
 	{"dark backups given up", 3, clones | disks | refoundings | lists, (*trial).giveUpBackups},
 	{"disk declared put back", 1, disks | members, (*trial).declarePutBack},
-	{"refounding", 1, disks | members | refoundings | lists, (*trial).destroyAndRefound},
+	{"refounding", 1, cabinets | disks | members | refoundings | lists, (*trial).destroyAndRefound},
 	{"failover and back", 4, clones | refoundings, (*trial).failOverAndBack},
 	{"failover that fails", 3, clones | refoundings, (*trial).failOverInVain},
 	{"two runs with different witnesses", 3, clones | disks | refoundings, (*trial).splitWitnesses},
@@ -121,6 +124,10 @@ var faults = append([]fault{
 	{"plan that cannot be read", 1, members | refoundings, (*trial).failPlanReads},
 	{"snapshot of many taken", 2, members, (*trial).putBackAmidFaults},
 	{"many put back as declared", 1, members | refoundings, (*trial).putBackAsDeclared},
+	{"reboot while cut off", 4, cabinets | trusted | clocks, (*trial).rebootCutOff},
+	{"dark cabinet replaced", 2, cabinets | clones, (*trial).replaceDarkCabinet},
+	{"dead edge freed that boots cut off", 1, cabinets, (*trial).forfeitCutOff},
+	{"restart with the log open", 1, cabinets | trusted, (*trial).restart},
 }, refoundingPlots...)
 
 // startFaults picks this run's kinds of fault, and lets them strike until the calm.
@@ -137,6 +144,9 @@ func (t *trial) startFaults() {
 	}
 	if t.focus == lists {
 		share, gap = 0.8, t.millis(700, 1500)
+	}
+	if t.focus == cabinets {
+		share, gap = pick(r, 0.5, 0.8), t.millis(400, 800, 1500)
 	}
 	areas := t.focus
 	if t.focus == refoundings {

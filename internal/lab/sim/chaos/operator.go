@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"headroom/internal/config/placement"
@@ -130,7 +131,7 @@ func (t *trial) endFenceOf(id unit.NodeID) bool {
 	if !t.ShowsFence(id) {
 		return false
 	}
-	choice := operator.FenceChoice{Every: t.chance(0.3)}
+	choice := operator.FenceChoice{Every: t.chance(0.3), NeverAgain: t.chance(0.5)}
 	if fences := t.Status(id).Fences; len(fences) > 1 && t.chance(0.5) {
 		choice.Named = []string{pick(t.rand, fences...).Name}
 	}
@@ -138,6 +139,8 @@ func (t *trial) endFenceOf(id unit.NodeID) bool {
 		if err == nil {
 			t.counts[fencesEnded]++
 			t.saw(fenceEnded)
+		} else if strings.Contains(err.Error(), "--never-again") {
+			t.counts[ordersRefused]++
 		}
 	})
 	return true
@@ -172,7 +175,7 @@ func (t *trial) forfeit() bool {
 	}
 	t.end(m, true)
 	for at := time.Second; at < dark; at += time.Second {
-		t.later(at, func() { t.Forfeit(m.ID, t.forfeited) })
+		t.later(at, func() { t.ForfeitDisks(m.ID, disk.MayStart, t.forfeited) })
 	}
 	t.startAfter(m, dark+t.moment())
 	return true
@@ -192,8 +195,8 @@ func (t *trial) forfeitAlone() {
 	}
 	m.PowerOff()
 	t.unaided = true // The operator knows that this machine is only dark.
-	t.Run(2500 * time.Millisecond)
-	t.Forfeit(m.ID, t.forfeited)
+	t.Run(2500*time.Millisecond + t.Plan().LeaseOf(m.ID))
+	t.ForfeitDisks(m.ID, disk.MayStart, t.forfeited)
 	t.Run(t.moment())
 	t.StartOn(m)
 	t.unaided = false

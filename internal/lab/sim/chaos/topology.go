@@ -33,6 +33,9 @@ func (t *trial) drawTopology(features plan.Features) *topology.Topology {
 		edges, net.MaxTTL = 6+r.IntN(3), t.millis(5000, 5000, 10_000)
 	}
 	t.drawShortTTL(net, features)
+	if t.focus == cabinets {
+		t.lengthenLeases(net)
+	}
 	for range edges {
 		t.addEdge(net, fmt.Sprint("r", r.IntN(regions)))
 	}
@@ -91,7 +94,7 @@ func (t *trial) drawTrust() plan.Trust {
 		return plan.TrustAlways
 	}
 	usual := plan.TrustUnset
-	if t.chance(t.trusting) {
+	if t.chance(t.trusting) || t.focus == cabinets {
 		usual = plan.TrustAlways
 	}
 	return pick(t.rand, usual, usual, usual, plan.TrustAlways, plan.TrustNever)

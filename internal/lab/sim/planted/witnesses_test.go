@@ -89,7 +89,7 @@ var clockBugs = []bug{
 	{"a retired node is a cluster of one", check.Revived, "TestAnEdgeThatIsRetiredWhileFrozenDoesNotTrustItsOldTime",
 		"node/plans.go", "self.State != plan.Retired {", "BUG || self.State != plan.Retired {"},
 	{"a retired node is a cluster of one", "", "",
-		"edge/routes/tally.go", "if !s.CheckedIn() || entry", "if BUG { continue }; if !s.CheckedIn() || entry"},
+		"edge/routes/tally.go", "if !s.Spendable() || entry", "if BUG { continue }; if !s.Spendable() || entry"},
 	{"capacity is freed with no allowance for the clock", check.UnbackedQuota, byChaos,
 		"clock/clock.go", "Lead() time.Duration {", "Lead() time.Duration { if BUG { return 0 };"},
 	{"a reply is as old as half its round trip", check.RunsAhead, byChaos,

@@ -7,6 +7,7 @@ import (
 
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -56,8 +57,8 @@ func (s *stage) returnUnheard(unheard bool, whileDark func(edge unit.NodeID, lin
 }
 
 func (s *stage) freeQuota(edge unit.NodeID, link unit.LinkID) {
-	s.within(3*time.Minute, "its quota is freed", func() bool {
-		s.Forfeit(edge, func() {})
+	s.within(s.Plan().Lease+3*time.Minute, "its quota is freed", func() bool {
+		s.ForfeitDisks(edge, disk.MayStart, func() {})
 		s.Run(5 * time.Second)
 		return !slices.ContainsFunc(s.Books(link).Holders, holds(edge))
 	})
@@ -73,8 +74,18 @@ func TestNoMoveTakesAReservationOutOfAForfeitsReach(t *testing.T) {
 
 func TestAReservationMovesOnceItsOldLinksStewardIsHeard(t *testing.T) {
 	evening(t, plan.TrustAlways, func(s *stage) {
-		if _, a, link := s.returnUnheard(true, func(unit.NodeID, unit.LinkID) {}); !slices.Equal(a.Reservation.Links, []string{link}) {
+		if _, a, link := s.returnUnheard(true, s.outlastLease); !slices.Equal(a.Reservation.Links, []string{link}) {
 			s.t.Errorf("the reservation reads as %+v", a)
+		}
+	})
+}
+
+func (s *stage) outlastLease(unit.NodeID, unit.LinkID) { s.Run(s.Plan().Lease) }
+
+func TestWithinItsLeaseARebootedEdgeMovesOffALinkWhoseStewardIsAway(t *testing.T) {
+	evening(t, plan.TrustAlways, func(s *stage) {
+		if asked, _, _ := s.returnUnheard(true, func(unit.NodeID, unit.LinkID) {}); asked.Outcome != call.OK {
+			s.t.Errorf("the move gets %+v", asked)
 		}
 	})
 }
@@ -82,7 +93,7 @@ func TestAReservationMovesOnceItsOldLinksStewardIsHeard(t *testing.T) {
 // The edge cannot tell this from the history of the first test.
 func TestKnownIssueARebootedEdgeMovesNothingOffALinkWhoseStewardIsAway(t *testing.T) {
 	knownBreach(t, eveningNetwork(plan.TrustAlways), refused, func(s *stage, away bool) {
-		asked, _, _ := s.returnUnheard(away, func(unit.NodeID, unit.LinkID) {})
+		asked, _, _ := s.returnUnheard(away, s.outlastLease)
 		s.promise(asked.Outcome == call.OK, refused, "a reservation cannot go to a link that has room")
 	})
 }

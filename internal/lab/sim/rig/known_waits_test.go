@@ -148,18 +148,24 @@ func TestKnownIssueAnEdgeThatIsRestartedCleanlyWhileCutOffAdmitsNothing(t *testi
 	})
 }
 
-// Home alone can say that no other run has followed the log.
+func rebootWithoutHome(s *stage, rebooted bool) {
+	edge := s.outsider()
+	home, _ := s.Plan().Home(edge)
+	s.viewers(edge, 1)
+	if s.Isolate(s.members(home)); rebooted {
+		s.Machines[edge].PowerOff()
+		s.Start(edge)
+	}
+	s.promise(s.admitsSoon(edge, s.request("out", unit.Mbps, time.Hour)), refused, "it admits nothing, even on a link whose steward it reaches")
+}
+
+func TestARebootedEdgeOnATrustedDiskDoesWithoutItsHome(t *testing.T) {
+	keptEitherWay(t, withTrust(plan.TrustAlways, separateStewards), rebootWithoutHome)
+}
+
+// Its disk may be a snapshot.
 func TestKnownIssueARebootedEdgeWaitsForItsHome(t *testing.T) {
-	knownBreach(t, withTrust(plan.TrustAlways, separateStewards), refused, func(s *stage, rebooted bool) {
-		edge := s.outsider()
-		home, _ := s.Plan().Home(edge)
-		s.viewers(edge, 1)
-		if s.Isolate(s.members(home)); rebooted {
-			s.Machines[edge].PowerOff()
-			s.Start(edge)
-		}
-		s.promise(s.admitsSoon(edge, s.request("out", unit.Mbps, time.Hour)), refused, "it admits nothing, even on a link whose steward it reaches")
-	})
+	knownBreach(t, withTrust(plan.TrustNever, separateStewards), refused, rebootWithoutHome)
 }
 
 // The dark one may have more than the other.

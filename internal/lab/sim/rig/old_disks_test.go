@@ -427,7 +427,7 @@ func TestNoOtherNodeStandsInForHomeAtAStart(t *testing.T) {
 				s.startApartFrom(edge, s.Plan().Nodes[edge].Paths[0].Links[0])
 				s.expectSilent(10*time.Second, edge, released)
 				for _, r := range []call.Request{{Op: call.Get, ID: admitted.ID}, {Op: call.Release, ID: released}, abandoned, {Op: call.ListEvents}} {
-					s.expectOutcome(edge, r, call.Unavailable)
+					s.expectUndecided(edge, r)
 				}
 				s.Net.Blocked = nil
 				s.expectHeld(edge, []string{released})

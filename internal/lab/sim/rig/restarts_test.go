@@ -10,7 +10,9 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -38,6 +40,7 @@ func TestAPlannedMoveFencesAndLosesNothing(t *testing.T) {
 	}
 }
 
+// A trusted disk that lacks the close could go on alone, so that takes an operator's word that it never will.
 func TestReplacingADeadDiskUnderARunningProcessFencesAndLosesNothing(t *testing.T) {
 	evenings(t, everySetting, func(s *stage, end func(...unit.NodeID)) {
 		edge := s.bystander()
@@ -48,8 +51,15 @@ func TestReplacingADeadDiskUnderARunningProcessFencesAndLosesNothing(t *testing.
 		s.stop(edge)
 		end(edge)
 		m.Disk.Wipe()
+		if s.Trusts(m) {
+			s.Check.Excuse(edge)
+		}
 		s.Start(edge)
 		s.within(time.Second, "it is ready", s.ready(edge))
+		if s.Trusts(m) {
+			s.expectVerdict(edge, view.Broke)
+			s.endEveryFence(edge)
+		}
 		s.expectOrdinary(edge, ids)
 		s.expectNoFence()
 	})
@@ -443,14 +453,36 @@ func TestATrustedDiskThatIsPutBackWhileCutOffRejectsNoLiveID(t *testing.T) {
 	scriptOn(t, withOneMachine, 2, func(s *stage) {
 		putBack := s.snapshot(holder)
 		booked := s.bookMost()
-		s.Run(2 * time.Second)
+		s.Run(s.Plan().Lease)
 		heal := s.Isolate([]unit.NodeID{holder})
 		putBack()
 		s.Start(holder)
 		s.Run(5 * time.Second)
-		s.expectOutcome(holder, booked, call.Unavailable)
+		s.expectUndecided(holder, booked)
 		heal()
 		s.expectBook(5*time.Second, holder, []string{booked.ID})
+	})
+}
+
+// That breaks the operator's word, and looks just like a loss of power.
+func TestKnownIssueATrustedDiskThatIsPutBackWithinItsLeaseSpendsTwice(t *testing.T) {
+	withBatteries := func() *topology.Topology {
+		net := withOneMachine()
+		net.TrustRTC = plan.TrustAlways
+		return net
+	}
+	knownBreach(t, withBatteries, check.UnbackedQuota, func(s *stage, cutOff bool) {
+		booked := s.bookMost()
+		s.Run(2 * time.Second)
+		putBack := s.snapshot(holder)
+		s.expectOutcome(holder, call.Request{Op: call.Release, ID: booked.ID}, call.OK)
+		s.obtain(10*time.Second, "another edge gets the room", rival, s.request("out", most, time.Hour))
+		if cutOff {
+			s.Isolate([]unit.NodeID{holder})
+		}
+		putBack()
+		s.Start(holder)
+		s.Run(5 * time.Second)
 	})
 }
 
