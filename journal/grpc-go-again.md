@@ -15,3 +15,19 @@ Both ran `benchmarks/edge -transport grpc -rates 250,3000,6000 -window 5s top`, 
 | | grpc-go | 1.07-1.26 | 5.7-10.2 | 78-82% | 104-105 |
 
 Ours stays. At 6,000 it takes 14% less of the core, and grpc-go missed the promise of 5 ms in all four runs. The memory suggests that the tail is grpc-go's garbage, but I did not trace it.
+
+## Again, with one journal for each node
+
+A node now syncs far less, so the question was put once more: would grpc-go and net/http keep 5 ms at 6,000 reserves a second on one core? **They would not.**
+
+The patch now applies to 5cdddeb4. It serves gRPC with grpc-go, and JSON with net/http and Connect, which also take HTTP/2 if `ONLY_NET_HTTP` is set. The figures above are of its earlier form.
+Both builds ran `benchmarks/edge -rates 6000 -skip saturated -window 4s beside` alone on a core of an idle 32-vCPU guest, three times in turn.
+
+| Way in | Our p99, ms | Theirs | Our share of the core | Theirs |
+| --- | --- | --- | --- | --- |
+| gRPC without TLS | 4.2, 3.8, 3.5 | 9.6, 6.5, 12.2 | 79-80% | 88-91% |
+| gRPC with TLS and a token | 4.4, 4.6, 4.5 | 7.1, 7.0, 7.1 | 81-82% | 88-91% |
+| JSON over HTTP/2, likewise | 6.2, 6.2, 5.9 | 118, 72, 123 | 86-87% | 98-99% |
+| JSON over HTTP/1.1, likewise | 14, 10, 15 | 59, 75, 52 | 93-94% | 98-100% |
+
+Ours stay. They too miss 5 ms in JSON at this rate, where the core is nearly full.
