@@ -281,6 +281,9 @@ func TestAnEdgePastItsShortHorizonDeclaresNoSlackToARefoundedSteward(t *testing.
 		s.refound(s.Plan().Links[north].Steward, edge)
 		heal()
 		s.within(10*time.Second, "the edge has declared", func() bool { return s.Books(north).Unknown == 0 })
+		if books := s.Books(north); books.Quota > books.Capacity {
+			s.failf(check.Unbalanced, "the link has been dealt twice: %+v", books)
+		}
 		s.Run(time.Second)
 		s.pressLong(edge, "")
 		s.pressLong(rival, "")
