@@ -2516,7 +2516,9 @@ type Share struct {
 	// What the steward holds of this link in the edge's fence.
 	FencedKbps float64 `protobuf:"fixed64,11,opt,name=fenced_kbps,json=fencedKbps,proto3" json:"fenced_kbps,omitempty"`
 	// Its parts of the link's class limits, most important first.
-	Limits        []*ClassShare `protobuf:"bytes,12,rep,name=limits,proto3" json:"limits,omitempty"`
+	Limits []*ClassShare `protobuf:"bytes,12,rep,name=limits,proto3" json:"limits,omitempty"`
+	// Under short_ttl, whatever expires after this must also fit the edge's long allowance.
+	ShortHorizon  *timestamppb.Timestamp `protobuf:"bytes,80,opt,name=short_horizon,json=shortHorizon,proto3" json:"short_horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2631,6 +2633,13 @@ func (x *Share) GetFencedKbps() float64 {
 func (x *Share) GetLimits() []*ClassShare {
 	if x != nil {
 		return x.Limits
+	}
+	return nil
+}
+
+func (x *Share) GetShortHorizon() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ShortHorizon
 	}
 	return nil
 }
@@ -3007,7 +3016,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"restoredTo\x12>\n" +
 	"\fleased_until\x18\xbe\x01 \x01(\v2\x1a.google.protobuf.TimestampR\vleasedUntil\x129\n" +
 	"\n" +
-	"shrinks_at\x18P \x01(\v2\x1a.google.protobuf.TimestampR\tshrinksAt\"\xf9\x02\n" +
+	"shrinks_at\x18P \x01(\v2\x1a.google.protobuf.TimestampR\tshrinksAt\"\xba\x03\n" +
 	"\x05Share\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x18\n" +
 	"\asteward\x18\x02 \x01(\tR\asteward\x12\x1d\n" +
@@ -3024,7 +3033,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	" \x01(\bR\x04down\x12\x1f\n" +
 	"\vfenced_kbps\x18\v \x01(\x01R\n" +
 	"fencedKbps\x12/\n" +
-	"\x06limits\x18\f \x03(\v2\x17.headroom.v1.ClassShareR\x06limits\"z\n" +
+	"\x06limits\x18\f \x03(\v2\x17.headroom.v1.ClassShareR\x06limits\x12?\n" +
+	"\rshort_horizon\x18P \x01(\v2\x1a.google.protobuf.TimestampR\fshortHorizon\"z\n" +
 	"\n" +
 	"ClassShare\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\tR\x05class\x12\x1d\n" +
@@ -3161,19 +3171,20 @@ var file_headroom_v1_status_proto_depIdxs = []int32{
 	28, // 50: headroom.v1.Fence.shrinks_at:type_name -> google.protobuf.Timestamp
 	28, // 51: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
 	23, // 52: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
-	4,  // 53: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
-	14, // 54: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
-	18, // 55: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
-	2,  // 56: headroom.v1.StatusService.ReportExport:input_type -> headroom.v1.ReportExportRequest
-	5,  // 57: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
-	15, // 58: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
-	19, // 59: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
-	3,  // 60: headroom.v1.StatusService.ReportExport:output_type -> headroom.v1.ReportExportResponse
-	57, // [57:61] is the sub-list for method output_type
-	53, // [53:57] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	28, // 53: headroom.v1.Share.short_horizon:type_name -> google.protobuf.Timestamp
+	4,  // 54: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
+	14, // 55: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
+	18, // 56: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
+	2,  // 57: headroom.v1.StatusService.ReportExport:input_type -> headroom.v1.ReportExportRequest
+	5,  // 58: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
+	15, // 59: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
+	19, // 60: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
+	3,  // 61: headroom.v1.StatusService.ReportExport:output_type -> headroom.v1.ReportExportResponse
+	58, // [58:62] is the sub-list for method output_type
+	54, // [54:58] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_status_proto_init() }

@@ -190,6 +190,8 @@ func shareState(s *v1.Share) string {
 		state = "down: admits and extends nothing"
 	case !s.CheckedIn:
 		state = "catching up: admits nothing"
+	case s.CutOff && s.ShortHorizon != nil && s.ShortHorizon.AsTime().Before(s.Horizon.AsTime()):
+		state = "cut off: admits only from slack, to expire by " + moment(s.ShortHorizon) + ", or within its long allowance by " + moment(s.Horizon)
 	case s.CutOff:
 		state = "cut off: admits only from slack, to expire by " + moment(s.Horizon)
 	case s.Full:

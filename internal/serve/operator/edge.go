@@ -89,7 +89,7 @@ func describeEdge(p *plan.Plan, e *view.Edge) *v1.GetEdgeResponse {
 			out.Shares = append(out.Shares, &v1.Share{
 				Link: link.Name, Steward: p.Stewards[link.Steward].Name,
 				QuotaKbps: float64(share.Quota), ReservedKbps: float64(share.Used), Full: share.Full,
-				CheckedIn: a.CheckedIn, CutOff: a.CutOff, Fenced: a.Fenced, Horizon: timestamp(a.Horizon),
+				CheckedIn: a.CheckedIn, CutOff: a.CutOff, Fenced: a.Fenced, Horizon: timestamp(a.Horizon), ShortHorizon: timestamp(a.Soon),
 				Down: share.Down, FencedKbps: float64(share.Fenced), Limits: limits[share.Link],
 			})
 		}

@@ -49,7 +49,7 @@ func (b *bug) caughtIn(out []byte) []byte {
 }
 
 func TestEachPlantedBugIsCaughtByName(t *testing.T) {
-	bugs := slices.Concat(aloneBugs, ensureBugs, outageBugs, escrowBugs, recoveryBugs, witnessBugs, refoundingBugs, memberBugs, clockBugs, trafficBugs, combinedBugs, firstGuardBugs, copyBugs, trapBugs, tenantBugs, tailBugs, signingBugs)
+	bugs := slices.Concat(aloneBugs, ensureBugs, outageBugs, shortBugs, escrowBugs, recoveryBugs, witnessBugs, refoundingBugs, memberBugs, clockBugs, trafficBugs, combinedBugs, firstGuardBugs, copyBugs, trapBugs, tenantBugs, tailBugs, signingBugs)
 	altered := sources{} // one build holds them all, each behind its name in the environment
 	for _, b := range bugs {
 		altered.replace(t, b.file, regexp.QuoteMeta(b.old), strings.ReplaceAll(b.with, "BUG", fmt.Sprintf("(planted == %q)", b.name)))

@@ -318,3 +318,37 @@ func TestKnownIssueALargeLongRequestWaitsForItsAllowance(t *testing.T) {
 		return broken
 	})
 }
+
+// Its films stay, its sessions come and go, and no allowance has to move.
+func TestShortTTLCostsACalmEdgeNoMessagesAndNoFrames(t *testing.T) {
+	t.Parallel()
+	cost := func(short time.Duration) (messages uint64, frames unit.Position) {
+		net := shortNetwork()
+		net.ShortTTL = short
+		s := stageOn(t, net, 1)
+		if v := s.Play(func() {
+			s.begin()
+			edge, _ := s.cabinet()
+			s.demand("out", edge)
+			s.Run(25 * time.Second)
+			sent := func() (n uint64) {
+				for _, ofClass := range s.Machines[edge].Sent {
+					n += ofClass
+				}
+				return n
+			}
+			messages, frames = sent(), s.Check.Edge(edge).Saved.Pos
+			s.Run(30 * time.Second)
+			messages, frames = sent()-messages, s.Check.Edge(edge).Saved.Pos-frames
+		}); v != nil {
+			t.Fatal(v)
+		}
+		return messages, frames
+	}
+	plainMessages, plainFrames := cost(0)
+	messages, frames := cost(shortTTL)
+	t.Logf("%d messages and %d frames, against %d and %d", messages, frames, plainMessages, plainFrames)
+	if messages*100 > plainMessages*101 || frames*100 > plainFrames*101 {
+		t.Error("short_ttl costs over 1%")
+	}
+}
