@@ -12,6 +12,9 @@ func (b *Books) BarOf(k book.Key) book.Bar {
 	if b.Tried(k) {
 		return b.trial.latest[k].bar
 	}
+	if _, dead := b.Book.DeadUntil(k); !dead { // This spares a new id a miss of the cache.
+		return book.Bar{}
+	}
 	return b.Book.BarOf(k)
 }
 
