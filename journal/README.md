@@ -113,6 +113,7 @@ An entry that is **superseded** describes a design that is gone. One that is **p
 ### Reservations and callers
 
 - [A revision that requests can name](revisions.md)
+- [One call that states what is wanted](ensure.md)
 - [Groups without pointers](groups.md)
 - [Classes: each limit is one more link](classes.md)
 - [Fibre cuts](fibre-cuts.md)
