@@ -62,14 +62,10 @@ func (s *stage) setShortTTL(ttl time.Duration) {
 }
 
 // pressLong asks an edge for long reservations, of which the checker refuses any that its steward would not keep room for.
-func (s *stage) pressLong(edge unit.NodeID, group string) (admitted unit.Kbps) {
+func (s *stage) pressLong(edge unit.NodeID) {
 	for range 30 {
-		r := s.request("home", film, filmTTL/2)
-		if r.Group = group; s.ask(edge, r).Outcome == call.OK {
-			admitted += film
-		}
+		s.ask(edge, s.request("home", film, filmTTL/2))
 	}
-	return admitted
 }
 
 func TestADarkEdgesRoomReturnsInTwoSteps(t *testing.T) {
@@ -91,10 +87,10 @@ func TestADarkEdgeThatReturnsToAFullLinkKeepsItsFilms(t *testing.T) {
 		s.obtain(time.Second, "one more film", edge, last)
 		s.Machines[edge].PowerOff()
 		s.ExpectRoomOfDark(rival, north, allFilms+film)
-		s.pressLong(rival, "")
+		s.pressLong(rival)
 		s.Start(edge)
 		s.obtain(5*time.Second, "a film is renewed", edge, call.Request{Op: call.Extend, ID: last.ID, TTL: filmTTL})
-		s.pressLong(edge, "")
+		s.pressLong(edge)
 		if s.Check.Edge(edge).InDoubt || s.Books(north).Fenced > 0 {
 			s.failf(check.NeedlessBreak, "the edge has been fenced")
 		}
@@ -115,11 +111,11 @@ func TestACutOffEdgeStaysWithinItsAllowance(t *testing.T) {
 				}
 				s.ExpectRoomOfDark(rival, north, allFilms+film)
 				s.obtain(time.Second, "a film is renewed while cut off", edge, call.Request{Op: call.Extend, ID: last.ID, TTL: filmTTL / 2})
-				s.pressLong(edge, "")
+				s.pressLong(edge)
 				if a := s.ask(edge, s.request("home", 10*film, shortTTL)); a.Reason != call.CutOff {
 					s.failf(check.BadAnswer, "past its short horizon the edge answers %+v", a)
 				}
-				s.pressLong(rival, "")
+				s.pressLong(rival)
 				heal()
 				s.obtain(5*time.Second, "a film is renewed after the cut", edge, call.Request{Op: call.Extend, ID: last.ID, TTL: filmTTL})
 			})
@@ -139,7 +135,7 @@ func TestAnEdgeThatOnlyHearsItsStewardGoesOnRenewingItsFilms(t *testing.T) {
 		s.ExpectRoomOfDark(rival, north, allFilms+film)
 		for n := range 2000 {
 			if n == 1000 {
-				s.pressLong(edge, "")
+				s.pressLong(edge)
 				heal()
 			}
 			if a := s.ask(edge, call.Request{Op: call.Extend, ID: last.ID, TTL: filmTTL / 2}); a.Outcome != call.OK {
@@ -247,14 +243,16 @@ func TestShortTTLIsChangedWhileEdgesAreSilent(t *testing.T) {
 				heal := s.Isolate([]unit.NodeID{edge})
 				s.setShortTTL(change[1])
 				for range 12 { // The silent edge goes by the terms that it had, and the checker holds its steward to them.
-					s.pressLong(edge, "")
+					s.pressLong(edge)
 					s.ask(edge, s.request("home", film, 15*time.Second))
-					s.pressLong(rival, "")
+					s.pressLong(rival)
 					s.Run(time.Second)
 				}
 				heal()
 				s.Run(25 * time.Second)
-				shrinks := func(h view.Standing) bool { return h.Soon != 0 && h.Soon.Sub(s.Time()) <= change[1]+shortLease+time.Second }
+				shrinks := func(h view.Standing) bool {
+					return h.Soon != 0 && h.Soon.Sub(s.Time()) <= change[1]+shortLease+time.Second
+				}
 				for _, h := range s.Check.Ledger(s.Plan().Links[north].Steward).Edges {
 					if change[1] == 0 && h.Soon != 0 || change[1] != 0 && !shrinks(h) {
 						s.failf(check.Stuck, "the new short_ttl is not in force for %+v", h)
@@ -285,8 +283,8 @@ func TestAnEdgePastItsShortHorizonDeclaresNoSlackToARefoundedSteward(t *testing.
 			s.failf(check.Unbalanced, "the link has been dealt twice: %+v", books)
 		}
 		s.Run(time.Second)
-		s.pressLong(edge, "")
-		s.pressLong(rival, "")
+		s.pressLong(edge)
+		s.pressLong(rival)
 	})
 }
 
