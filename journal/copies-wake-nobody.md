@@ -65,7 +65,41 @@ The last row is the price. A backup's process that crashes loses what it had not
 ## What keeps the promises
 
 - **What is in the kernel counts.** A backup reads all of its lanes before it takes a `Seal`, a `Fetch` or a `Discard`, and when it stops. Linux keeps unread data after a reset. But the transport closed a connection when a write failed, and a paused backup's first receipt to a dead edge
-  would have thrown the rest away. A lane is now closed only by its reader.
+  would have thrown the rest away. So could the reapers of idle and stalled connections, when a paused backup went on. Neither now touches a lane at the backup's end.
 - **Nothing that is awaited waits.** A shipment that asks for a receipt, ends a log or carries evidence of a steward's commit is followed by one byte on the main connection, which ends the hush. Raft never uses a lane.
 - **A lane is only an economy.** Shipments take the main connection until one is made, at feature version 7, and where only the backup can dial. My first design queued them for the lane, which would have lost that last case, and added a handshake to each start.
 - **A receipt goes back the way that the last shipment came,** so that a clone still hears that it is superseded.
+- **An edge leaves its lane when the backup connects anew,** or it would ship to a dead process until the lane timed out.
+
+## What each change gains
+
+These are counts for a client's message, at an edge on one core, among three that back each other up at 250 reserves a second each, on trusted disks. They come from `perf` and the scheduler's statistics on a busy machine, so the CPU moves by a tenth from run to run.
+
+| | Context switches | Syncs | `epoll` | Packets | CPU, µs |
+| --- | --- | --- | --- | --- | --- |
+| As 0.8.0 does it | 25.3 | 3.9 | 17.1 | 3.6 | 651, 690 |
+| Lanes alone, each log still syncing its own file | 21.1 | 3.3 | 9.3 | 4.1 | 519, 567 |
+| With [routine steps](routine-steps.md) and [one journal](one-journal.md) | 11.2 | 2.1 | 5.6 | 3.9 | 443, 459 |
+| And with no look at the disk's free space for each piece of evidence | 10.3 | 2.2 | 6.0 | 4.1 | 492 |
+| The same, if evidence waited for a sweep | 10.1 | 2.2 | 5.5 | 4.0 | 463 |
+| A message with nothing else going on, in a trace | 7 | 2 | 4 | 3 | |
+
+Packets did not fall. Acknowledgements that rode on other traffic now go alone, at 0.8 a message, and the bytes that end a hush are 0.2. I did not delay acknowledgements further, since too few of them had just been seen to lengthen a tail.
+Sweeping at most once a millisecond takes the timer's calls from 1.13 to 0.92 a message. I had guessed that prompt evidence cost a tenth of the syncs. It costs next to nothing, so it stays prompt.
+
+On a quiet machine with one disk, by turns, with lanes, routine steps and the journal together. The machine's host was busy in the first round.
+
+| | 0.8.0 | Now |
+| --- | --- | --- |
+| Stadium: p99, ms | 17.7, 4.9, 5.8 | 9.3, 3.3, 4.6 |
+| Stadium: the median edge's part of a core, % | 32, 31, 32 | 23, 19, 22 |
+| Three one-core edges at 6,000 a second each: p99, ms | 11.2, 6.2, 6.1 | 5.9, 4.5, 5.5 |
+| At 250 a second each: p99, ms | 5.0, 2.5, 2.8 | 3.9, 2.1, 2.7 |
+
+## What stands in the way
+
+**The second sync.** At 250 a second, in another three rounds, the bare server's p50 and p99 were 0.52 to 0.60 and 0.90 to 0.99 ms. Ours were 1.08 to 1.15 and 2.05 to 2.35, which is 2.2 to 2.6 times its p99 where the aim is 1.6. A slow answer is one that came just after a commit began,
+and so waits for two commits. That is four syncs here and two there. No saving of CPU closes that.
+
+**The rest of the CPU is flat.** The syncs' thread has 25%, sweeping 10%, shipping 8%, Go's scheduler 7%, and the boot mark, the monitor thread and the clocks 2% each. Half of shipping and sweeping is the kernel's TCP, and a quarter is the codec's reflection.
+An edge with one request a second still has about 300 context switches a second, a good third of them the monitor thread's. Checking the folder's stamp twice a second makes most of the calls that wake it.
