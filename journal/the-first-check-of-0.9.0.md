@@ -55,6 +55,9 @@ Once reads took no room, 21 trials with breaks ran again, three at a time on fou
 Its new rule for reads left out a damaged log, which can be a break too. And `follows` took a steward's books for those of the moment when they arrived, although that answer had taken 3 s, and an edge had come back and admitted meanwhile. A slow answer is now held only to what was live since it was asked for.
 At that pace `dark-backups` missed a fence that stood for a second, and the neighbour in `comebacks` had not filled the link by the time that the restored reservations expired, so both lacked their evidence. Run by itself, `comebacks` has it.
 
+A run of `upgrade` showed a third. A wiped edge's fence ended on time, and a new leader then listed its new life as silent for a moment. The audit took that horizon for the fence's, and reported both `early-reclaim` and `quota-stuck`.
+Once a fence has been shown, a listing without it now counts as its end, so one that comes too soon is still an early reclaim.
+
 ## A planted bug that shows sooner
 
 The planted bug "use is declared to a refounded steward" used to be caught as `overbooked`. It is now caught as `over-granted`, at the refounding itself: the edges hold 12.1 Gbps of a link of 10 before any caller has used it.

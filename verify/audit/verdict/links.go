@@ -106,7 +106,7 @@ func (j *judge) checkReturn(f history.Fault) {
 	}
 	for link := range j.Network.Links {
 		for _, edge := range f.Edges {
-			horizon, lastFrozen := history.Never, time.Duration(0)
+			horizon, lastFrozen, wasFenced := history.Never, time.Duration(0), false
 			for _, seen := range j.Links {
 				if seen.Link != link || seen.Sent < f.Began || seen.Done > until || f.Hits(seen.Leader) && !losesDisk(f) {
 					continue
@@ -114,8 +114,10 @@ func (j *judge) checkReturn(f history.Fault) {
 				// A new leader may list a silent edge as well for a moment, so look for its absence.
 				// A new life holds quota too, and is shown as well from its check-in until its fence is committed.
 				gone := !slices.Contains(seen.Holders, edge) || losesDisk(f) && !j.fencedAfter(seen, edge, horizon)
-				if at, frozen := seen.Frozen[edge]; frozen {
-					horizon, lastFrozen = at, seen.Sent
+				// Once its fence has been shown, what a new leader lists as silent beside none is the new life's.
+				fenced := losesDisk(f) && slices.Contains(seen.Fenced, edge)
+				if at, frozen := seen.Frozen[edge]; frozen && (fenced || !wasFenced) {
+					horizon, lastFrozen, wasFenced = at, seen.Sent, fenced
 					late, reach = max(late, seen.Sent-at), max(reach, at-f.Began)
 				} else if gone && horizon != history.Never && seen.Sent > lastFrozen {
 					back = min(back, seen.Done-horizon)

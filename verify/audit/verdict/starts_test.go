@@ -29,6 +29,15 @@ func (s *script) stopped(quota history.Kbps) {
 	s.Links = append(s.Links, history.LinkStatus{Link: "wide", Sent: at(12.1), Done: at(12.1), Quota: map[string]history.Kbps{"a": quota}})
 }
 
+// silentAfterFence shows a's fence until 11 s, and then a new leader that has yet to hear from a's new life.
+func (s *script) silentAfterFence(when float64) {
+	s.wiped()
+	s.steward(4, 11)
+	s.steward(when, 21)
+	s.Links[len(s.Links)-1].Fenced = nil
+	s.steward(when+0.2, 0)
+}
+
 // stoppedHolding has a steward still hold the bandwidth of that reservation.
 func (s *script) stoppedHolding(when float64) {
 	s.stopped(60)
@@ -115,6 +124,8 @@ var startCases = []example{
 	}},
 	{"dropped although kept", WrongNotFound, func(s *script) { s.kept(2); s.call(4.1, history.Get, "a1", history.NotFound) }},
 	{"lost with the disk, and freed by the operator's word", right, func(s *script) { s.kept(1.05); s.admit(4.1, "b1", 100, 9) }},
+	{"a new life is silent after its fence", right, func(s *script) { s.silentAfterFence(11.1) }},
+	{"it is so in the fence's place", EarlyReclaim, func(s *script) { s.silentAfterFence(8) }},
 	{"a kept fence stays", QuotaStuck, func(s *script) { s.kept(2); s.steward(6.1, 12) }},
 	{"a renewed id outlasts the fence's end", right, func(s *script) {
 		s.unfenced("a")
