@@ -54,6 +54,24 @@ The places grow only with memory beyond 2 GiB, so the share of it that connectio
 `beside-the-floor.md` declined the first, because the connection must hand its calls over before each of its waits. What made it safe enough is that all reading now goes through one function, which does so. That leaves two other waits, and the end.
 The connection reads 1 KiB ahead, which is about a dozen calls and within a tenant's turn. Calls with different tenants' tokens never share one.
 
+## Every way in, at 6a4cacaa
+
+This is processor time over the floor's, in three runs (busy), with 0.8.0 on the same core at the same time. The quiet machine was not free for it, nor for the crowds on the final code.
+The generator had three cores, too few to saturate JSON, so its syncs were shared among fewer calls than they could be.
+
+| | Saturated | With renewals | 0.8.0, saturated | At 250 a second | 0.8.0 there | Saturated, without TLS or tokens |
+| --- | --- | --- | --- | --- | --- | --- |
+| Stream | 6.8, 6.8, 6.7 | 6.2, 6.7, 6.6 | 6.1, 6.2, 6.3 | 3.0, 3.0, 3.1 | 3.2, 3.2, 3.1 | 6.4 |
+| Unary gRPC | 4.6, 4.4, 4.4 | 4.6, 4.8, 4.5 | 5.0, 4.9, 4.9 | 3.4, 3.2, 3.1 | 3.2, 3.0, 3.1 | 4.7 |
+| JSON, HTTP/2 | 2.8, 3.0, 2.7 | 2.9, 2.9, 2.7 | 2.7, 2.9, 2.7 | 3.0, 3.3, 2.9 | 3.0, 3.2, 3.1 | 4.1 |
+| JSON, HTTP/1.1 | 2.2, 2.9, 2.8 | 3.0, 3.1, 2.7 | 2.0, 2.9, 2.6 | 3.4, 3.4, 3.4 | 3.7, 3.5, 3.3 | 2.8 |
+
+**The stream is 6% to 12% dearer than 0.8.0's.** The first changes above account for none of that (1.03, 1.01, 0.99). About 5% came between them and the build that first had the journal and `Ensure`, and I did not find with which commit.
+[grpc-go-again.md](grpc-go-again.md) has the latencies at 6,000 a second. JSON over HTTP/1.1 then has 93% of the core and a p99 of 10 to 15 ms. The longest answer was 36 ms.
+
+A gateway with one thread took 104, 83, 125 and 187 µs a call at 250 a second, for unary gRPC, the stream, JSON and the gate. At 6,000 it took 25, 15, 70 and 133 (busy, one run).
+It shared four cores with its edges and callers, and carried only 3,600 in JSON and 2,000 through the gate. Over HTTP/1.1 it parses each request's headers twice, which is a tenth of its time.
+
 ## What gained too little
 
 | Tried | Gain | Why it was undone |
