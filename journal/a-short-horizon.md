@@ -69,7 +69,13 @@ The aim was under 3%, which the edges' syncs and the sum of the false rejects me
 The last row of the first table is the measurement that shows it. In `sizes`, whose requests reach 1 Gbps, a nearly final margin had 12 false rejects in place of 6.
 
 An edge whose films stay while it admits 100 short reservations a second sent 12,461 messages in 30 s in place of 12,429, and synced 5,792 frames in place of 5,777.
+`BenchmarkReserve`, in which every reservation is long, took 15% to 24% longer for a reserve and its release: about 6.0 µs in place of 5.1, and 8.1 in place of 6.7 with groups. Those are two runs on a busy machine.
 Without `short_ttl` a decision pays for a few checks of a nil pointer, and nothing more is sent or written.
+
+## What chaos says
+
+A third of the seeds draw `short_ttl`, and change or withdraw it among their other faults. The checker counts what a short deadline frees as a charge of its own, and what an edge could still make long as slack that outlasts it.
+So it fails an edge that merely could overbook. Some seeds end with a dark edge or a lost disk, whose room must be had in time. Of 900 such seeds from 20000, none failed. They had 482 short deadlines, and 164 of those endings.
 
 ## What it gains
 
@@ -100,6 +106,9 @@ So an edge held a number that a leader's crash then lost, and it voided a sound 
 **"An ended epoch leaves the edge nothing."** That held while only the last deadline ended one. The audit's first run found a film that was refused its renewal in the round trip after a cut had healed. An edge that could hear but not send would have refused all of them.
 If a standing shows only that the short deadline has passed, the edge now goes on as if it had not heard, until its check-in is answered. The steward holds all that it can spend either way. This rule is argued and not modelled, though chaos holds such an edge to its charges.
 
+**"A move can wait a round trip for its allowance."** We ran the edge's own tests with `short_ttl` forced on, and eight of the 367 that ran in the time failed. Six take a first rejection as final, or retry with no time passing. In one, a long reservation for which others had given way was overtaken by a short one, which took the room.
+A pass of the mover now moves nothing behind a reservation whose allowance is on its way. In the last, a log passed its 10 MiB part of a larger disk by 301 bytes. We did not find out why, and suspect the accounts that a trusted log now holds.
+
 **"Ask only when the allowance is below the quota."** A quarter of the raises came while it was not. Letting those wait for the next ask for quota saved 0.0% to 0.3% of the messages, and needed one more total, so we took it out.
 
 **"Remember a large request for longer."** With 20 s, two films of a fifth of a link left a margin of two more, and a dark edge's detour did not shrink at all.
@@ -110,4 +119,5 @@ If a standing shows only that the short deadline has passed, the edge now goes o
 - The allowance is held until the last deadline, even if the films end sooner.
 - An edge that goes dark within 3 s of a long request can keep a larger margin. On its own link that is up to 20%, for 20 s.
 - With class limits, the edges in touch keep up to 4% of a link ready for important classes. That comes off the 95% too.
+- Long reservations that must move after a fibre cut need allowance on their new links. So an edge that cannot reach those links' steward moves only what its margin covers, whatever its slack.
 - A steward that has lost its majority ends its edges' sessions after `short_ttl + lease`, and not after `max_ttl + lease`.

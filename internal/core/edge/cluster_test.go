@@ -29,6 +29,7 @@ const (
 // network is a topology in which every edge has the path tv over up and main, protected by up and
 // spare, and the path alt over spare alone.
 type network struct {
+	shortTTL        string
 	up, main, spare string // These are capacities, and default to 1Gbps.
 	classes         string
 	tv              string // It replaces that path.
@@ -38,6 +39,9 @@ type network struct {
 
 func (n network) parse(t testing.TB) *topology.Topology {
 	text := fmt.Sprintf("max_ttl: 2h\ntrust_disk: %t\n", !n.untrusted)
+	if n.shortTTL != "" {
+		text += "short_ttl: " + n.shortTTL + "\n"
+	}
 	if n.classes != "" {
 		text += "classes: " + n.classes + "\n"
 	}

@@ -2,6 +2,7 @@ package admit
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"headroom/internal/core/book"
@@ -59,7 +60,9 @@ func (d *Desk) tryMove(m *routes.Move, k book.Key, old book.Entry) (moved bool) 
 	}
 	refusal := d.barred(k, c, &was, old)
 	if refusal == nil && lacks == 0 {
-		refusal = d.AskAllowances(k, &c.Change, &was)
+		if refusal = cmp.Or(d.AskAllowances(k, &c.Change, &was), m.Behind); refusal != nil && refusal.Reason == call.QuotaOnItsWay {
+			m.Behind = refusal
+		}
 	}
 	switch {
 	case refusal == nil && lacks == 0:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"headroom/internal/core/book"
+	"headroom/internal/core/call"
 	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -104,9 +105,10 @@ type Move struct {
 type progress struct {
 	foundIn  uint64 // The mover's scan that found them.
 	waiting  keyQueue
-	left     int  // The present pass has yet to look at this many.
-	begun    bool // It has had its first turn.
-	Overdue  bool // Passes record what they cannot move as stranded.
+	left     int          // The present pass has yet to look at this many.
+	begun    bool         // It has had its first turn.
+	Overdue  bool         // Passes record what they cannot move as stranded.
+	Behind   *call.Answer // A reservation has been refused so in the present pass, for an allowance that is on its way. The rest do not overtake it.
 	passed   bool
 	passedAt unit.Mono
 	least    unit.Kbps // The smallest amount of quota that the last pass lacked, or noRate.
@@ -272,7 +274,7 @@ func (w *mover) consider(now unit.Mono, m *Move) {
 		return
 	}
 	m.left, m.lacking, m.Overdue = m.waiting.len, quota.NoRate, !m.Movable || now >= m.startAt.Add(movePatience)
-	m.begun = false
+	m.begun, m.Behind = false, nil
 	w.passing[m.Rank] = append(w.passing[m.Rank], m)
 }
 
