@@ -40,6 +40,9 @@ By the runtime's source, it runs until it has had 30% of the time since the coll
 
 I first paced only the accepts, which the storm alone could not show to be wrong: there a client's first message is always waiting. One line of turns for both accepts and handshakes gave the waves 6.5 to 14 ms, but slowed a storm by another 30%.
 
+One last run, of 6a4cacaa under a load of 130, says little about the steady caller: its p99 was 23 ms beside nothing, and 11 to 42 beside the crowds. But it shows what the pacing costs.
+The homes connect at 1,000 a second, which was more than the edge then let in, and over HTTP/1.1 their own p99 was 5.4 s.
+
 The places grow only with memory beyond 2 GiB, so the share of it that connections can take is as before.
 
 ## Single calls
