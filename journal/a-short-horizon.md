@@ -107,7 +107,7 @@ So an edge held a number that a leader's crash then lost, and it voided a sound 
 If a standing shows only that the short deadline has passed, the edge now goes on as if it had not heard, until its check-in is answered. The steward holds all that it can spend either way. This rule is argued and not modelled, though chaos holds such an edge to its charges.
 
 **"A move can wait a round trip for its allowance."** We ran the edge's own tests with `short_ttl` forced on, and eight of the 367 that ran in the time failed. Six take a first rejection as final, or retry with no time passing. In one, a long reservation for which others had given way was overtaken by a short one, which took the room.
-A pass of the mover now moves nothing behind a reservation whose allowance is on its way. In the last, a log passed its 10 MiB part of a larger disk by 301 bytes. We did not find out why, and suspect the accounts that a trusted log now holds.
+A pass of the mover now moves nothing behind a reservation whose allowance is on its way. In the last, a log passed its 10 MiB part of a larger disk by 301 bytes. We did not find out why. Without `short_ttl` that log stays 245 KiB below its part.
 
 **"Ask only when the allowance is below the quota."** A quarter of the raises came while it was not. Letting those wait for the next ask for quota saved 0.0% to 0.3% of the messages, and needed one more total, so we took it out.
 

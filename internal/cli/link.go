@@ -119,7 +119,7 @@ func printLink(w io.Writer, l *v1.GetLinkResponse, all bool) error {
 		}
 		returns := moment(h.ReturnsAt)
 		if h.BriefReturnsAt != nil {
-			returns = roundedRate(h.BriefKbps) + " " + moment(h.BriefReturnsAt) + ", the rest " + returns
+			returns = roundedRate(h.BriefKbps) + " at " + moment(h.BriefReturnsAt) + ", the rest at " + returns
 		}
 		t.row(h.Edge, quota, reserved, healthInWords[h.Health], returns)
 	}
