@@ -35,6 +35,24 @@ A file that refuses its writes must not fill the journal and stop the other logs
 | Each log syncs its own files | 3.37-3.39; 20.8-21.3; 675-733 | 1.21-1.33; 2.7-4.0 | 2.1-2.5; 6.8-8.5 |
 | The journal | 2.29-2.32; 11.4; 509-560 | 0.94-1.05; 2.0-2.1 | 1.6-1.7; 4.86-4.93 |
 
+With the rest of this release's changes so far, at e9c78d79, on the same machine:
+
+| Three runs each | 0.8.0 | Now | With `trust_sync` |
+| --- | --- | --- | --- |
+| Stadium: p50; p99, ms; the median edge's part of a core | 2.35-2.72; 4.9-6.2; 31-32% | 1.75-1.87; 3.5-3.6; 19-20% | |
+| At 6,000 a second: p50; p99, ms | 1.8-2.0; 5.7-6.0 | 1.5-1.6; 4.5-4.9 | |
+| At 250 a second: p50; p99, ms | | 0.98-1.17; 1.9-2.2 | 0.79-0.86; 1.7-1.8 |
+
+The stadium's p99 is 0.72, 0.58 and 0.71 of 0.8.0's in the same round, where the aim was 0.6.
+
+I expected checkpoints in the tail at 6,000 a second, but they do not show. These are the p99s of six rounds by turns, in ms. The first round came straight after the builds, and I did not find out what its 12.5 ms were. So of twelve runs with the journal, one missed 5 ms, and the rest have little to spare.
+
+| Checkpoints | p99 |
+| --- | --- |
+| As shipped | 12.5, 4.7, 4.96, 4.8, 4.3, 4.0 |
+| That write nothing, which is unsafe | 5.4, 5.2, 4.5, 4.4, 4.5, 4.2 |
+| In steps of 64 KiB, with a rest of 1 ms after each | 5.2, 4.9, 4.9, 4.7, 4.9, 5.0 |
+
 Counts need no quiet machine. These are one run each, at 250 a second, of whole builds. The last column has this release's other changes too.
 
 | Syncs; context switches for an operation | Before this work | With the journal | With copies that also wait for the edge's next commit |
@@ -79,7 +97,7 @@ On ext4 without a journal of its own, a third of these syncs also wrote the inod
 
 - The crash at each operation, and the faults on top of faults, run with a journal of 64 blocks, with ruined blocks, and with processes that do not use the journal.
 - Each write and each sync of some commits and a checkpoint is taken off the disk in turn, and each block of the journal is flipped or made unreadable. The kernel had no device mapper, so no bad block was a real device's.
-- `TestRealPowerCutsLoseNoFrameThatWasReported` passed 40 cuts on each of ext4 and XFS. It drops the page cache, but no drive's cache. `verify/audit/hosts.sh` now has both file systems, and one region with `trust_sync`.
+- `TestRealPowerCutsLoseNoFrameThatWasReported` passed 40 cuts on each of ext4 and XFS. It drops the page cache, but no drive's cache. `verify/audit/hosts.sh` now has both file systems, and one region with `trust_sync`. In both of its runs every answer was right, and targets of time were missed on a busy machine.
 - Three chaos seeds in five make one commit at a time for all of a disk's logs.
 - Each of these changes fails a test: no whole block in the journal, one round in a checkpoint, one sync always, passing a checkpoint, forgetting a debt that was refused, no damage for a lost commit, no second write of the last commit, no receipt, no holding back of a flood, and old debts paid to a new log.
 

@@ -136,7 +136,7 @@ type Node struct {
 	TrustRTC bool `pb:"70" since:"8" json:",omitempty"`
 
 	// TrustSync is an operator's word that a trusted disk never drops a sync, so that an answer waits for one and not for two. That
-	// takes about a third off the wait. It is off by default, since one dropped sync and a loss of power can then overbook a link.
+	// takes about a fifth off the wait. It is off by default, since one dropped sync and a loss of power can then overbook a link.
 	// Turn it on for disks with power-loss protection. See journal/one-journal.md.
 	TrustSync bool `pb:"65" since:"8" json:",omitempty"`
 }
