@@ -63,3 +63,28 @@ counting and the sums by link from the rest. Long events take longer: a cut of a
 ## Left as it is
 
 A start, a close and the takeover of a closed log read the whole book in one step, while the edge does not answer anyway. A check-in, an order to end a fence and a view each list all of an edge's shares.
+
+## A mass expiry made callers wait for volumes
+
+### The problem
+
+While 700,000 reservations expired at once, a caller at 2,500 reserves a second had a p99 of 41 to 92 ms in three runs, where it had 4 to 5 ms just before (`benchmarks/edge calls`, on a busy machine with a shared disk).
+Slices last under a millisecond, so they could not explain that.
+
+### What was tried
+
+**My first guess was that the pacer counts too little.** It does: an expiry took about 1.7 µs there, and counts as about 0.6. With 0.8 µs more for each, the p99 was 5.7, 9.0 and 25 ms, and the expiry took 4.5 s where it had taken 2.4.
+But that only hid the cause, by making events more slowly than the disk took them. It was not kept.
+
+**The cause was one limit for two things.** When half of the events in memory are in no synced volume, the log waits, and with it every caller. Work that can wait, such as expiry, stopped at the same half.
+So it ran exactly up to the callers' limit, and they then waited for the next volume's sync.
+
+Such work now stops at three eighths, which leaves callers 12,500 events. In the simulator, with a disk that takes 300 ms over each volume, the longest Reserve during an expiry of 150,000 fell from 300 ms to under 5 (`TestAMassExpiryHasNoCallerWaitForAVolume`).
+
+On real processes the p99 was 16, 25 and 31 ms with the change, and 24, 45 and 61 without, by turns. The host took up to a quarter of the core in those runs, so they show a direction and no more. The expiry took no longer.
+
+### What it costs, and what is left
+
+Callers that by themselves outrun the disk's volumes keep the backlog above three eighths for more of the time, and expiries then wait longer. That was not measured.
+
+The caller alone took half of the core, and the expiry a further quarter. Whether the p99 is within 5 ms on a quiet machine has not been measured since the change.

@@ -20,6 +20,10 @@ const (
 	// A volume that is smaller than this part of a full one is written again with the next events, so renewals cannot multiply the volumes.
 	smallPart = 8
 
+	// Once events that no volume has fill so much of what memory holds, work that can wait does, and then the callers. Work that
+	// went on to the callers' limit would have them wait for every volume. See journal/slices.md.
+	workEighths, callerEighths = 3, 4
+
 	// Nothing waits for a disk that has saved no volume for this long, since it may be failing.
 	longestHold = time.Second
 	// A volume that has no room tries again so often.
@@ -124,7 +128,7 @@ func (a *Archive) Flush(now unit.Mono) unit.Mono {
 	a.shelf.SetLogged(h.logged())
 
 	h.unshelvable = a.lacksRoom() || now >= a.patienceEnd()
-	h.HoldsLog = a.behind(now, a.synced)
+	h.HoldsLog = a.behind(now, a.synced, callerEighths)
 	switch {
 	case a.lacksRoom():
 		a.finish(&a.whole)
@@ -150,12 +154,12 @@ func (a *Archive) followLog() {
 }
 
 // Behind reports whether events that can wait should, lest they come faster than the disk takes volumes.
-func (a *Archive) Behind(now unit.Mono) bool { return a.behind(now, a.history.Next) }
+func (a *Archive) Behind(now unit.Mono) bool { return a.behind(now, a.history.Next, workEighths) }
 
-// behind reports whether, of the events before one, half of what memory holds are in no synced volume.
-func (a *Archive) behind(now unit.Mono, next uint64) bool {
+// behind reports whether, of the events before one, so many eighths of what memory holds are in no synced volume.
+func (a *Archive) behind(now unit.Mono, next uint64, eighths int) bool {
 	h := a.history
-	return h.fill(h.shelved, next, call.KeptEvents/2, h.Room/2) && now < a.patienceEnd() && !a.lacksRoom()
+	return h.fill(h.shelved, next, call.KeptEvents/8*uint64(eighths), h.Room/8*eighths) && now < a.patienceEnd() && !a.lacksRoom()
 }
 
 func (a *Archive) patienceEnd() unit.Mono { return a.shelf.StuckSince().Add(longestHold) }
