@@ -81,7 +81,7 @@ Such slewing makes a leap every 1.3 s for hours, so the list is kept to 16 by jo
 
 **"A sighting is good for any later gap."** Suppose that nodes boot with clocks an hour slow, admit, and are then put right. A stopwatch from before the boot has counted that hour, but the new reservations have not had it. The model's `NO_FIRST_GAP_ONLY` is this.
 
-**The memo stays.** We meant to replace `clock/memo.go` with the log's sighting of the kernel's stopwatch. But the memo does not measure a gap. It says whether the time was *trusted* when a process crashed, and that changes without a sync, as when a freeze shows. At version 7 it is also all that lets a cut-off edge go on after a crash. It can go once quota has moved to the log.
+**The memo stays.** We meant to replace `clock/memo.go` with the log's sighting of the kernel's stopwatch. But the memo does not measure a gap. It says whether the time was *trusted* when a process crashed, and that changes without a sync, as when a freeze shows. At version 7 it is also all that lets a cut-off edge go on after a crash. It can go once quota has moved to the log. [That has happened only for trusted disks](going-on-alone.md), so it stays.
 
 **Borrowing stays,** without its cases for leaps. A node with a wrong clock still needs a calendar to state expiries in.
 
@@ -91,7 +91,7 @@ Such slewing makes a leap every 1.3 s for hours, so the list is kept to 16 by jo
 
 ## The battery clock
 
-It is a stopwatch with a grain of one second, so it measures each blackout up to 2 s short. The daemon reads `/sys/class/rtc/rtc0/since_epoch`, which needs no device and no capability, so the systemd unit is unchanged.
+It is a stopwatch with a grain of one second, so it measured each blackout up to 2 s short, until the daemon came to [watch for its next second](going-on-alone.md#the-time). The daemon reads `/sys/class/rtc/rtc0/since_epoch`, which needs no device and no capability, so the systemd unit is unchanged.
 A log does not name the machine that its battery readings came from. Instead they are dropped when the disk is not in its place, or a backup's copy is taken.
 It needs an operator's word because most machines copy their wall clock into it, and it is then just the wrong wall clock again. Our test machine has no battery clock, so the test on real processes gives the daemon a file in its place. **It has not run on real hardware.**
 

@@ -32,10 +32,11 @@ By reading, the last edge of a cluster that is stopped in turn hears nobody eith
 The close could keep its slack for the same boot, and pass only the reservations on. The ledger would then fence that slack at every reboot or move that follows a cut-off stop, for hours.
 The restarted edge could admit from it, but could still release, extend or change no older reservation, since a successor holds those as certain. So its sessions would lapse as they do now, and the case would still fail on its Release.
 
-## Not built: a stop that knows it is a restart
+## Built later: a stop that knows it is a restart
 
 `NO_FINAL_CLOSE` in `start.pml` lets the same boot resume a close that no other node has heard of, and overbooks. But a supervisor knows that it is restarting, and systemd can say so with `RestartKillSignal`.
 Such a stop would hand over its stewards and leave the log open, which is a crash to the model. It must not stamp the folder as stopped, and must close as usual if the boot mark is not kept.
+That is now [SIGUSR2](../going-on-alone.md). A stop by SIGTERM still waits for home.
 
 ## Tests
 

@@ -175,7 +175,7 @@ func (t *trial) suffer() {
 
 	length := t.between(4*time.Second, 20*time.Second)
 	switch t.focus {
-	case 0, medleys, trusted:
+	case 0, medleys, trusted, cabinets:
 	case lists:
 		length += stopsAfter
 	default:

@@ -62,6 +62,13 @@ var refoundingPlots = []fault{
 	{"start from an old sealed log", 3, clones | disks | refoundings, (*trial).restartFromSealed},
 }
 
+// cabinetPlots do so too.
+var cabinetPlots = []fault{
+	{"reboot while cut off", 4, cabinets | trusted | clocks, (*trial).rebootCutOff},
+	{"dark cabinet replaced", 2, cabinets | clones, (*trial).replaceDarkCabinet},
+	{"dead edge freed that boots cut off", 1, cabinets, (*trial).forfeitCutOff},
+}
+
 var faults = append([]fault{
 	{"bad network", 3, clones | disks | clocks | members | refoundings | trusted | lists, (*trial).badNetwork},
 	{"partition", 4, cabinets | clones | disks | clocks | members | refoundings | trusted, (*trial).partition},
@@ -124,11 +131,8 @@ var faults = append([]fault{
 	{"plan that cannot be read", 1, members | refoundings, (*trial).failPlanReads},
 	{"snapshot of many taken", 2, members, (*trial).putBackAmidFaults},
 	{"many put back as declared", 1, members | refoundings, (*trial).putBackAsDeclared},
-	{"reboot while cut off", 4, cabinets | trusted | clocks, (*trial).rebootCutOff},
-	{"dark cabinet replaced", 2, cabinets | clones, (*trial).replaceDarkCabinet},
-	{"dead edge freed that boots cut off", 1, cabinets, (*trial).forfeitCutOff},
 	{"restart with the log open", 1, cabinets | trusted, (*trial).restart},
-}, refoundingPlots...)
+}, slices.Concat(refoundingPlots, cabinetPlots)...)
 
 // startFaults picks this run's kinds of fault, and lets them strike until the calm.
 func (t *trial) startFaults() {
@@ -147,6 +151,7 @@ func (t *trial) startFaults() {
 	}
 	if t.focus == cabinets {
 		share, gap = pick(r, 0.5, 0.8), t.millis(400, 800, 1500)
+		t.every(3*time.Second, &t.calm, func() { t.inflict(pick(r, cabinetPlots...)) })
 	}
 	areas := t.focus
 	if t.focus == refoundings {
