@@ -88,6 +88,10 @@ func (s *stage) strikeCabinet(random *rand.Rand, edge string, trusted bool) int 
 
 // tryFenceEnd is keepFence among other faults, which may keep the edge from being ready for it.
 func (s *stage) tryFenceEnd(edge string) {
+	unattested := s.cluster.command("fence", "end", edge, "--keep-restored", "--every-fence") // It waits until the edge is ready.
+	if unattested == nil || !strings.Contains(unattested.Error(), "not attested") {
+		return
+	}
 	s.wait(1.5)
 	f := history.Fault{Kind: history.FenceEnded, Label: "keep with --every-fence", Edges: []string{edge}}
 	s.record(f, func() { _ = s.cluster.command("fence", "end", edge, "--keep-restored", "--every-fence", "--yes") }, func() {}, func() {})

@@ -1,0 +1,43 @@
+package clock
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"headroom/internal/core/unit"
+)
+
+func TestABatteryClockGivesTheTimeOnlyIfItCanHaveRunThroughTheDowntime(t *testing.T) {
+	const lease = 10 * time.Minute
+	lastWrite := unit.TimeOf(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))
+	for name, c := range map[string]struct {
+		showed, counted, wallCounted time.Duration
+		trusted                      bool
+		behind                       time.Duration
+	}{
+		"both clocks agree":              {time.Duration(lastWrite), time.Minute, time.Minute, true, 0},
+		"the wall clock is slow":         {time.Duration(lastWrite), time.Minute, -time.Hour, true, 0},
+		"it may have stood still":        {time.Duration(lastWrite), time.Minute, time.Hour, true, 59 * time.Minute},
+		"the downtime is beyond a lease": {time.Duration(lastWrite), time.Hour, time.Hour, false, 0},
+		"it has gone back":               {time.Duration(lastWrite), -time.Minute, time.Minute, false, 0},
+		"its battery was already dead":   {30 * time.Second, 5 * time.Second, 5 * time.Second, false, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			now := unit.Instant{Wall: lastWrite.Add(c.wallCounted), Mono: unit.Mono(time.Second)}
+			k := New(now, lastWrite, rand.New(rand.NewPCG(1, 1)))
+			k.SetPeers([]unit.NodeID{1, 2})
+			k.SetStopwatch(7)
+			k.TakeLog(Account{Reaches: lastWrite, Sightings: []Sighting{{Reading{battery, unit.Mono(c.showed)}, lastWrite}}}, false)
+			k.ReadBattery(c.showed+c.counted, now.Mono)
+			k.Reckon(lease)
+			behind, measured := k.Behind()
+			if k.Trusted() != c.trusted || measured != c.trusted {
+				t.Fatalf("trusted is %v, and measured is %v", k.Trusted(), measured)
+			}
+			if c.trusted && (k.Now() != lastWrite.Add(c.counted) || behind < c.behind || behind > c.behind+time.Second) {
+				t.Errorf("it has counted %v, and may be behind by %v", k.Now().Sub(lastWrite), behind)
+			}
+		})
+	}
+}
