@@ -35,7 +35,8 @@ An entry that is **superseded** describes a design that is gone. One that is **p
 
 ### Recovery
 
-- [Models for deciding alone](models-for-deciding-alone.md): **not built yet**
+- [Going on alone](going-on-alone.md)
+- [Models for deciding alone](models-for-deciding-alone.md)
 - [A short horizon](a-short-horizon.md)
 - [When is a node's data safe elsewhere?](safe-elsewhere.md)
 - [One journal for each node](one-journal.md)

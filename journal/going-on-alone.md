@@ -63,7 +63,13 @@ At first every return forced a frame, and `steady` took 1.7% more syncs at 125 r
 
 The audit's trial `alone` cuts edges off, takes their power and judges the clients' record.
 
-@@REAL@@
+| Edge | First answer after its start | In the 4 s that were judged | p99 |
+| --- | --- | --- | --- |
+| With `trust_rtc` | Admits, renews and releases in 2.13 s | 215 renewals, and 151 of 151 new ids on a link with room | 28 ms |
+| Another | 2.09 s | 216, and 148 of 148 | 12 ms |
+| Without | Releases in 2.18 s | Every new id is rejected with `CATCHING_UP` | 17 ms |
+
+No session was lost, and no command was given. **The p99 is not judged:** the machine was busy, its disk's own p99 was 15 ms, and the edges that had no fault took 33 ms.
 
 Four runs of the trial `cabinets` mixed 229 reboots, cuts, snapshots of untrusted disks and commands, and overbooked nothing. They shared four cores with other work, so they missed their targets of time.
 One was judged `early-reclaim`. Its record shows the quota unchanged, and a poll that stalled just between a check-in and the commit of its fence.

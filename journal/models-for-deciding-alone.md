@@ -1,6 +1,6 @@
 # Models for deciding alone
 
-This design is modelled and **not built yet**. The [models' page](../verify/model/README.md#alone) lists every rule beside the switch that removes it.
+This design has since been built: see [Going on alone](going-on-alone.md) and [A short horizon](a-short-horizon.md). The [models' page](../verify/model/README.md#alone) lists every rule beside the switch that removes it.
 
 ## The problem
 
