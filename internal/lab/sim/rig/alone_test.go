@@ -25,7 +25,7 @@ import (
 const (
 	aloneLease  = 20 * time.Second
 	aloneWithin = 2100 * time.Millisecond
-	outpostTTL     = 90 * time.Second
+	outpostTTL  = 90 * time.Second
 )
 
 func outposts(rtc plan.Trust) func() *topology.Topology {
