@@ -75,7 +75,7 @@ Without `short_ttl` a decision pays for a few checks of a nil pointer, and nothi
 ## What chaos says
 
 A third of the seeds draw `short_ttl`, and change or withdraw it among their other faults. The checker counts what a short deadline frees as a charge of its own, and what an edge could still make long as slack that outlasts it.
-So it fails an edge that merely could overbook. Some seeds end with a dark edge or a lost disk, whose room must be had in time. Of 900 such seeds from 20000, none failed. They had 482 short deadlines, and 164 of those endings.
+So it fails an edge that merely could overbook. Some seeds end with a dark edge or a lost disk, whose room must be had in time. Of 900 such seeds from 20000, and 700 from 60000 on a later build, none failed. They had 906 short deadlines, and 292 of those endings.
 
 ## What it gains
 
