@@ -53,22 +53,23 @@ type driver struct {
 	closing      chan struct{}
 	binding      sync.WaitGroup // It waits for the binder.
 
-	mu       sync.Mutex
-	node     *node.Node
-	now      unit.Instant // The present step began at this time.
-	began    time.Time    // This is the same time, on a clock that is cheaper to read.
-	timer    *time.Timer
-	due      unit.Mono // The timer is set for this time.
-	tickets  tickets
-	yielder  yielder
-	toSelf   []wire.Message
-	syncs    bool          // The step has written a frame that is synced at once.
-	receiver peer.Receiver // It is receive.
-	delay    *delayLine
-	closed   bool
-	mark     *bootmark.Mark // Nil if the node has none.
-	marked   bool           // The mark was intact when it was last looked at.
-	stop     func(error)    // It ends Run with a cause.
+	mu         sync.Mutex
+	node       *node.Node
+	now        unit.Instant // The present step began at this time.
+	began      time.Time    // This is the same time, on a clock that is cheaper to read.
+	timer      *time.Timer
+	due        unit.Mono // The timer is set for this time.
+	tickets    tickets
+	yielder    yielder
+	processors *processors // It is nil on a steward machine, whose bursts all of its edges wait for.
+	toSelf     []wire.Message
+	syncs      bool          // The step has written a frame that is synced at once.
+	receiver   peer.Receiver // It is receive.
+	delay      *delayLine
+	closed     bool
+	mark       *bootmark.Mark // Nil if the node has none.
+	marked     bool           // The mark was intact when it was last looked at.
+	stop       func(error)    // It ends Run with a cause.
 }
 
 // exitOnPanic ends the process if a step of the node panics. The node's state can no longer be trusted and
@@ -104,6 +105,9 @@ func (d *driver) end() {
 		due = d.node.Flush()
 	}
 	d.takeCopies()
+	if d.processors != nil {
+		d.processors.review(d.now.Mono)
+	}
 	d.identity.CorrectClock(d.node.WallBehind(d.now.Wall))
 	d.node.SetWallDisputed(d.identity.ClockDisputed())
 	if due != d.due && !d.closed {
