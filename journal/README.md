@@ -164,6 +164,7 @@ An entry that is **superseded** describes a design that is gone. One that is **p
 - [Chasing the tail on one busy core](busy-core.md)
 - [An edge's own path, beside a bare server](one-wake-up.md)
 - [Copies that wake nobody](copies-wake-nobody.md)
+- [One processor, until an edge needs more](one-processor.md)
 - [The size of the core](the-size-of-the-core.md)
 - [Giving the edge's parts types of their own](parts-of-the-edge.md): **partly superseded** by [Continue or break](continue-or-break.md)
 
