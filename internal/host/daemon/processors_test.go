@@ -18,7 +18,7 @@ func TestAnEdgeHasAllItsProcessorsOnlyWhileItNeedsThem(t *testing.T) {
 	for _, stage := range []struct {
 		what    string
 		length  time.Duration
-		percent time.Duration
+		percent int
 		want    int
 	}{
 		{"a start", calmAfter / 2, 0, 3},
@@ -30,7 +30,7 @@ func TestAnEdgeHasAllItsProcessorsOnlyWhileItNeedsThem(t *testing.T) {
 		{"the calm after it", calmAfter + 2*loadPeriod, 10, 1},
 	} {
 		for end := now.Add(stage.length); now < end; p.review(now) {
-			now, used = now.Add(time.Millisecond), used+time.Millisecond*stage.percent/100
+			now, used = now.Add(time.Millisecond), used+time.Duration(stage.percent)*time.Millisecond/100
 		}
 		if got := runtime.GOMAXPROCS(0); got != stage.want {
 			t.Fatalf("after %s it has %d, not %d", stage.what, got, stage.want)
