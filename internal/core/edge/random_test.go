@@ -100,10 +100,12 @@ func TestUseAndEventsAlwaysAgreeWithTheListing(t *testing.T) {
 			c := startCluster(t, network{spare: "300Mbps", classes: threeClasses}, 0, seed)
 			followed, cursor := map[string]call.Reservation{}, call.EventCursor{}
 			found := map[unit.LinkID]unit.Kbps{} // The last change of the classes found so much under each limit, which ends nothing.
+			toldAt, brokeAt := map[string]unit.Time{}, unit.Time(0)
 			for range 60 {
 				for range 20 {
 					c.askAll(0, c.randomRequest(), c.randomRequest())
 				}
+				incarnation, faultAt := c.node(0).Edge().Written.Incarnation, c.Time()
 				switch c.Rand.IntN(12) {
 				case 0:
 					c.reboot()
@@ -121,18 +123,25 @@ func TestUseAndEventsAlwaysAgreeWithTheListing(t *testing.T) {
 					}
 				}
 				c.Run(2 * time.Second)
+				if c.node(0).Edge().Written.Incarnation != incarnation {
+					brokeAt = faultAt
+				}
 				live := c.settledListing()
 				c.checkUse(slices.Collect(maps.Values(live)), found)
 				c.checkPlaces(live)
 				var events []call.Event
 				events, cursor = c.events(cursor)
 				for _, v := range events {
+					toldAt[v.Reservation.ID] = v.At
 					if followed[v.Reservation.ID] = v.Reservation; v.Kind.Ends() {
 						delete(followed, v.Reservation.ID)
 					}
 				}
 				agree := func(listed, told call.Reservation) bool {
-					told.Unconfirmed = told.Unconfirmed || listed.Unconfirmed && c.overdrawn() // An overdraft begins with no event.
+					// Neither an overdraft nor a break begins with an event. But what an event has confirmed since the break waits for nothing.
+					unasked := toldAt[told.ID] <= brokeAt && c.anyShare(func(s view.Share) bool { return s.Excused > 0 })
+					overdrawn := c.anyShare(func(s view.Share) bool { return s.Used > s.Quota })
+					told.Unconfirmed = told.Unconfirmed || listed.Unconfirmed && (unasked || overdrawn)
 					return reflect.DeepEqual(listed, told)
 				}
 				if !maps.EqualFunc(live, followed, agree) {
@@ -161,9 +170,9 @@ func (c *cluster) settledListing() map[string]call.Reservation {
 	}
 }
 
-// overdrawn reports whether some of the first edge's use of a link or limit has no quota of its own.
-func (c *cluster) overdrawn() bool {
+// anyShare reports whether something holds for the first edge's share of some link or limit.
+func (c *cluster) anyShare(holds func(view.Share) bool) bool {
 	return slices.ContainsFunc(c.node(0).Edge().Accounts, func(a view.Account) bool {
-		return slices.ContainsFunc(slices.Concat(a.Links, a.Limits), func(s view.Share) bool { return s.Used > s.Quota || s.Excused > 0 })
+		return slices.ContainsFunc(slices.Concat(a.Links, a.Limits), holds)
 	})
 }
