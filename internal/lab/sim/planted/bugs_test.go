@@ -34,6 +34,8 @@ const (
 	byTails = "tails" // Chaos catches it, and the hunt keeps to the seeds that lose tails.
 )
 
+func (b *bug) hunted() bool { return b.script == byChaos || b.script == byTails }
+
 // caughtIn returns the line that names the bug's violation, or nil. Where unbacked quota is so much
 // that it exceeds the link too, the checker gives that graver name. Two leaders may first show as a
 // grant that one of their ledgers lacks.
@@ -48,26 +50,48 @@ func (b *bug) caughtIn(out []byte) []byte {
 	return regexp.MustCompile(` (` + names + `) at \d.*`).Find(out)
 }
 
-func TestEachPlantedBugIsCaughtByName(t *testing.T) {
-	bugs := slices.Concat(aloneBugs, ensureBugs, outageBugs, shortBugs, escrowBugs, recoveryBugs, witnessBugs, refoundingBugs, memberBugs, clockBugs, trafficBugs, combinedBugs, firstGuardBugs, copyBugs, trapBugs, tenantBugs, tailBugs, signingBugs)
-	altered := sources{} // one build holds them all, each behind its name in the environment
+var bugs = slices.Concat(aloneBugs, ensureBugs, outageBugs, shortBugs, escrowBugs, recoveryBugs, witnessBugs, refoundingBugs, memberBugs,
+	clockBugs, trafficBugs, combinedBugs, firstGuardBugs, copyBugs, trapBugs, tenantBugs, tailBugs, signingBugs)
+
+// withBugs alters the core so that one build holds every bug, each behind its name in the environment.
+func withBugs(t *testing.T) sources {
+	altered := sources{}
 	for _, b := range bugs {
 		altered.replace(t, b.file, regexp.QuoteMeta(b.old), strings.ReplaceAll(b.with, "BUG", fmt.Sprintf("(planted == %q)", b.name)))
 		pkg := path.Dir(b.file)
 		altered[pkg+"/planted.go"] = fmt.Sprintf(`package %s; import "os"; var planted = os.Getenv("PLANTED")`, path.Base(pkg))
 	}
+	return altered
+}
+
+// This is the quick check after a change to the core. It runs no simulation.
+func TestQuotesApply(t *testing.T) {
+	tiny, scripts := withTinyLimits(t), withBugs(t).build(t, "scripts", "test", "-c", "-vet=off", "../rig")
+	tiny.build(t, "hunt", "build", "./testdata/hunt")
+	listed, err := exec.CommandContext(t.Context(), scripts, "-test.list", ".").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, b := range bugs {
+		if name, _, _ := strings.Cut(b.script, "/"); !b.hunted() && !slices.Contains(strings.Fields(string(listed)), name) {
+			t.Errorf("package rig has no %s to catch %q", b.script, b.name)
+		}
+	}
+}
+
+func TestEachPlantedBugIsCaughtByName(t *testing.T) {
+	altered := withBugs(t)
 	hunt, scripts := altered.build(t, "hunt", "build", "./testdata/hunt"), altered.build(t, "scripts", "test", "-c", "-vet=off", "../rig")
-	for _, b := range slices.CompactFunc(bugs, func(a, b bug) bool { return a.name == b.name }) {
+	for _, b := range slices.CompactFunc(slices.Clone(bugs), func(a, b bug) bool { return a.name == b.name }) {
 		t.Run(b.name, func(t *testing.T) {
-			hunted := b.script == byChaos || b.script == byTails
-			if !hunted && *census == 0 {
+			if !b.hunted() && *census == 0 {
 				t.Parallel() // A hunt takes every core, but a script takes one.
 			}
 			var cmd *exec.Cmd
 			switch {
 			case *census > 0:
 				cmd = exec.CommandContext(t.Context(), hunt, "-seeds", fmt.Sprint(*census))
-			case !hunted:
+			case !b.hunted():
 				cmd = exec.CommandContext(t.Context(), scripts, "-test.run", "^"+b.script+"$", "-test.failfast")
 			default:
 				cmd = exec.CommandContext(t.Context(), hunt, "-want", string(b.want), "-seeds", fmt.Sprint(*maxSeeds), fmt.Sprint("-tails=", b.script == byTails))

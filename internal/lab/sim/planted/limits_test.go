@@ -47,13 +47,17 @@ var limits = []struct {
 	{"replica/store.go", "maxHeld", 16},
 }
 
-// With these limits, logs are compacted, shipped and fetched in many pieces, and faults strike in between.
-func TestPromisesHoldWithTinyLimits(t *testing.T) {
+func withTinyLimits(t *testing.T) sources {
 	altered := sources{}
 	for _, l := range limits {
 		altered.replace(t, l.file, `\b`+l.name+`( [\w.]+)? += `, fmt.Sprint(l.name, " = ", l.value, " + 0*"))
 	}
-	out, err := exec.CommandContext(t.Context(), altered.build(t, "hunt", "build", "./testdata/hunt"), "-seeds", fmt.Sprint(cmp.Or(*census, 150))).CombinedOutput()
+	return altered
+}
+
+// With these limits, logs are compacted, shipped and fetched in many pieces, and faults strike in between.
+func TestPromisesHoldWithTinyLimits(t *testing.T) {
+	out, err := exec.CommandContext(t.Context(), withTinyLimits(t).build(t, "hunt", "build", "./testdata/hunt"), "-seeds", fmt.Sprint(cmp.Or(*census, 150))).CombinedOutput()
 	if t.Logf("%s", out); err != nil {
 		t.Error(err)
 	}
