@@ -12,10 +12,11 @@
 # Copy FOLDER to every machine. It has the programs and the edges' keys, so keep it private.
 #
 # pack reads HEADROOM (the program; default headroom), EDGE (another one for the edges, such as an earlier
-# version), BARE (benchmarks/bare, to stand in for the edges and give the floor) and PORT (default 7000; each run
-# takes the next 100 ports). With WATCH (benchmarks/fleet/spent) each part also notes where its machine's time went,
-# in WORK/RUN/spent.json. judge and part add the options in JUDGE and BENCH, and end a run that takes over
-# LIMIT seconds (default 600). benchmarks/fleet/targets sets the results beside their targets.
+# version), BARE (benchmarks/bare, to stand in for the edges and give the floor), SETTINGS (more lines for the
+# topology, such as "trust_sync: true") and PORT (default 7000; each run takes the next 100 ports). With WATCH
+# (benchmarks/fleet/spent) each part also notes where its machine's time went, in WORK/RUN/spent.json.
+# judge and part add the options in JUDGE and BENCH, and end a run that takes over LIMIT seconds (default 600).
+# benchmarks/fleet/targets sets the results beside their targets.
 set -euo pipefail
 
 here=$(cd "$(dirname "$0")" && pwd)
@@ -81,6 +82,7 @@ pack() {
       place($3, 1 + edges++ % edgeHosts)
       printf "    peer: \"%s\"\n    api: \"%s\"\n", peer, api
     }' "$hosts" - >"$scratch/topology.yaml"
+  echo "${SETTINGS:-}" >>"$scratch/topology.yaml"
   "$folder/$founder" init --topology "$scratch/topology.yaml" --dir "$scratch/cluster" </dev/null >"$scratch/said" 2>&1 ||
     { cat "$scratch/said" >&2 && exit 1; }
   # Every node has the same plan, which would be nearly all of the bundle.
