@@ -44,10 +44,11 @@ type Estimator struct {
 	toldUsed unit.Kbps
 	toldAt   unit.Mono
 	used     unit.Kbps // at the last review
-	usedThen unit.Kbps // toldUsed when the advice came
+	usedThen unit.Kbps // the use that the advice may rest on
 	news     bool      // the steward should hear from this edge at once
 	asking   bool
 	askedAt  unit.Mono
+	askedUse unit.Kbps
 	late     time.Duration // how long an ask had waited at lateAt
 	lateAt   unit.Mono
 }
@@ -204,7 +205,11 @@ func (e *Estimator) Advised(now unit.Mono, a Advice, refill time.Duration) {
 	if e.advice.Shed == 0 {
 		e.turns.owed = -mostCredit / 2 // so that shedding which soon ends turns nobody away
 	}
-	e.advice, e.advisedAt, e.usedThen, e.asking, e.unreviewed = a, now, e.toldUsed, false, true
+	e.usedThen = e.toldUsed
+	if e.asking { // The answer may have crossed the report of a release.
+		e.usedThen = max(e.usedThen, e.askedUse)
+	}
+	e.advice, e.advisedAt, e.asking, e.unreviewed = a, now, false, true
 	if !a.Declined || a.Refused { // Otherwise the steward may not know yet.
 		e.sizes.prove(now, a.TooLarge)
 	}
@@ -266,7 +271,7 @@ func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 	if e.news || spare < a.Low && unreported > 0 && (!e.asking || unreported >= spare) {
 		m.Send, e.news = Urgent, false
 		if !e.asking {
-			e.asking, e.askedAt = true, now
+			e.asking, e.askedAt, e.askedUse = true, now, used
 		}
 	}
 	return m

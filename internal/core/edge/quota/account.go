@@ -128,16 +128,16 @@ func (q *Accounts) serve(now unit.Mono, a *account) {
 	case !a.checkedIn:
 		a.wake = q.checkIn(now, a)
 	default:
-		if now >= a.newsAt() || a.end.Due(now) || now >= a.renewAt {
+		if now >= q.newsAt(a) || a.end.Due(now) || now >= a.renewAt {
 			q.report(now, a, false)
 		}
 		owes := func() bool {
-			return a.lines.Owed() && !a.waitsToRide(now) && a.end.MayPage() && len(a.outbox) < maxOutbox && !a.offering
+			return a.lines.Owed() && !q.waitsToRide(now, a) && a.end.MayPage() && len(a.outbox) < maxOutbox && !a.offering
 		}
 		for turn := q.pacer.RareTurn(); owes() && turn.Lasts(); {
 			q.report(now, a, true)
 		}
-		a.wake = min(a.end.Wake(), a.renewAt, a.newsAt())
+		a.wake = min(a.end.Wake(), a.renewAt, q.newsAt(a))
 	}
 	n := 0
 	for ; n < len(a.outbox) && a.outbox[n].after <= q.log.Synced(); n++ {

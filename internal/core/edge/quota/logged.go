@@ -80,17 +80,17 @@ func (q *Accounts) logFirst(s *Share) {
 const ridePatience = time.Second
 
 // newsAt is when an account's news may be reported, if nothing else calls for a report.
-func (a *account) newsAt() unit.Mono {
+func (q *Accounts) newsAt(a *account) unit.Mono {
 	switch {
 	case !a.news:
 		return unit.Never
-	case a.log.lowered && !a.urgent:
+	case a.log.lowered && !a.urgent && !q.log.Due():
 		return a.log.needBy
 	}
 	return 0
 }
 
-func (a *account) waitsToRide(now unit.Mono) bool { return a.news && now < a.newsAt() }
+func (q *Accounts) waitsToRide(now unit.Mono, a *account) bool { return a.news && now < q.newsAt(a) }
 
 // awaitLog comes before a report is made.
 func (q *Accounts) awaitLog(a *account) {
