@@ -117,6 +117,12 @@ func TestUseAndEventsAlwaysAgreeWithTheListing(t *testing.T) {
 					classes, before := c.node(0).Plan().Classes, c.list(0, "")
 					c.applyRandomChange()
 					if p := c.node(0).Plan(); !slices.Equal(p.Classes, classes) {
+						c.Run(time.Second) // One that named no class goes to the new last one, once the edge gets to it.
+						for _, r := range c.list(0, "") {
+							if i := slices.IndexFunc(before, func(b call.Reservation) bool { return b.ID == r.ID }); i >= 0 {
+								before[i].Class = r.Class
+							}
+						}
 						for _, l := range p.Limits {
 							found[l.ID] = c.listedUse(before, l.Link, l.Class)
 						}
