@@ -152,7 +152,11 @@ func (k *Count) trust(now moment) {
 }
 
 // sight takes a reading that was made when the time, which is trusted, was at or past a point.
+// A peer on the same machine tells nothing: this node reads that stopwatch itself, and with no round trip.
 func (k *Count) sight(r Reading, at unit.Time) {
+	if r.Stopwatch == k.own {
+		return
+	}
 	if isNew := k.since.sight(Sighting{r, at.Add(-k.ahead)}); isNew {
 		k.changes++
 	}
