@@ -155,7 +155,7 @@ func TestSessionsThatHaveYetToRenewBesideAFenceCanAfterARestart(t *testing.T) {
 func TestAnEndedFenceCoversNoPartOfWhatWasRestored(t *testing.T) {
 	c := newCluster(t, network{})
 	c.must(0, c.reserve("bare", 300*mbps))
-	released := c.restoreWhatWasGivenAway()
+	released := c.restoreWhatWasGivenAway(600 * mbps)
 	c.Run(time.Second)
 	c.expectOutcome(rated(released, 200*mbps), call.Rejected)
 }

@@ -113,8 +113,8 @@ func floodAfterALoss(t *testing.T) (c *cluster, lost call.Reservation, released 
 
 func TestAnEventConfirmsWhatWaitedForALimitThatWasLiftedWhileItsEdgeWasDown(t *testing.T) {
 	c := newCluster(t, network{classes: "[{id: call}, {id: tv, up_to: 20%}]"})
-	held := c.must(0, c.reserve("bare", 150*mbps))
-	c.doubt()
+	held := c.restoreWhatWasGivenAway(150 * mbps) // Its fence has ended, so that it waits for the limit alone.
+	c.Run(3 * time.Second)
 	page := c.ask(0, call.Request{Op: call.List}).Page
 	if !page.Reservations[0].Unconfirmed {
 		t.Fatalf("it lists %+v", page.Reservations)
@@ -129,8 +129,6 @@ func TestAnEventConfirmsWhatWaitedForALimitThatWasLiftedWhileItsEdgeWasDown(t *t
 	c.Net.Blocked = nil
 	c.ready(0)
 	c.Run(3 * time.Second)
-	c.atOnce(0, regaining(held))
-	c.Run(2 * time.Second)
 	c.expectStory(page.After, held.ID, told{call.Changed, false})
 }
 

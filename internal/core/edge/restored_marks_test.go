@@ -109,7 +109,7 @@ func TestABreakOnTheSameDiskClearsTheMarks(t *testing.T) {
 func TestAllUseCountsInEveryProcessAfterAFenceHasEnded(t *testing.T) {
 	c := newCluster(t, network{})
 	c.openSessions("bare", 10)
-	c.restoreWhatWasGivenAway()
+	c.restoreWhatWasGivenAway(600 * mbps)
 	c.Run(time.Second)
 	defer hold[*wire.CheckIn](c)()
 	c.Machines[0].PowerOff()

@@ -92,14 +92,14 @@ func TestEventsTakeBackWhatAListingShowedAsUnconfirmed(t *testing.T) {
 }
 
 // restoreWhatWasGivenAway has the first edge restore a reservation whose release no backup heard of, and whose room another edge has taken.
-func (c *cluster) restoreWhatWasGivenAway() call.Reservation {
-	released := c.must(0, c.reserve("bare", 600*mbps))
+func (c *cluster) restoreWhatWasGivenAway(rate unit.Kbps) call.Reservation {
+	released := c.must(0, c.reserve("bare", rate))
 	c.Run(2 * time.Second)
 	usual := c.Net.Blocked
 	c.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { return from == 0 && m.Class() == wire.ClassBackup }
 	c.release(0, released)
 	c.Run(3 * time.Second)
-	c.must(1, c.reserve("bare", 600*mbps))
+	c.must(1, c.reserve("bare", rate))
 	c.Machines[0].PowerOff()
 	c.Net.Blocked = usual
 	c.doubt()
@@ -109,14 +109,14 @@ func (c *cluster) restoreWhatWasGivenAway() call.Reservation {
 
 func TestRestoredUseBeyondAFenceStaysUnconfirmedWhenThatEnds(t *testing.T) {
 	c := newCluster(t, network{})
-	if released := c.restoreWhatWasGivenAway(); !c.get(0, released.ID).Unconfirmed {
+	if released := c.restoreWhatWasGivenAway(600 * mbps); !c.get(0, released.ID).Unconfirmed {
 		t.Error("a reservation whose room is another's reads as confirmed")
 	}
 }
 
 func TestAnOverdrawnEdgeDeclaresOnlyItsQuotaToARefoundedSteward(t *testing.T) {
 	c := newCluster(t, network{})
-	released := c.restoreWhatWasGivenAway()
+	released := c.restoreWhatWasGivenAway(600 * mbps)
 	c.refoundFrom(c.node(0).Plan())
 	c.expectOutcome(extending(released), call.Rejected)
 }

@@ -41,6 +41,7 @@ func TestWhatMovedAfterABreakCarriesOnThroughARestartAndTheEndOfItsFence(t *test
 		s.Start(edge)
 		s.Run(time.Second)
 		s.EndFences(edge, func(error) {})
+		s.Run(2 * tick) // No read may come before the order is in the log, or that read would have confirmed it.
 		for range 100 {
 			if a := s.get(edge, moves.ID); a.Reservation.Unconfirmed || len(a.Reservation.Links) != 1 {
 				s.fatalf("it reads as %+v", a)

@@ -20,16 +20,18 @@ func TestAnEventTakesBackAListedOverdraftThatEndsBeforeAStewardHasAnswered(t *te
 		s.Machines[edge].PowerOff()
 		s.Start(edge)
 		s.Run(5 * time.Second)
+		s.confirm(edge, small.ID)
+		s.stop(edge)
+		s.startApartFrom(edge, core)
+		s.Run(3 * time.Second)
 		page := s.ask(edge, call.Request{Op: call.List}).Page
 		if !page.Reservations[0].Unconfirmed || !page.Reservations[1].Unconfirmed {
 			s.fatalf("it lists %+v", page.Reservations)
 		}
-		s.stop(edge)
-		s.startApartFrom(edge, core)
 		s.obtain(5*time.Second, "a release", edge, call.Request{Op: call.Release, ID: large.ID})
-		s.Run(time.Second)
+		s.Run(2 * time.Second)
 		s.Net.Blocked = nil
-		s.confirm(edge, small.ID)
+		s.within(10*time.Second, "it is confirmed", func() bool { return !s.get(edge, small.ID).Reservation.Unconfirmed })
 		s.Run(2 * time.Second)
 		s.expectEvents(edge, page.After, 2, 0)
 	})
