@@ -1,8 +1,6 @@
 package verdict
 
 import (
-	"maps"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,16 +11,20 @@ import (
 func darkScript() *script {
 	s := newScript()
 	s.Network.MaxTTL, s.Network.ShortTTL = 100*time.Second, 6*time.Second
-	s.Network.Links[history.ByHand] = history.Link{Capacity: 100, Thin: true}
-	for _, e := range s.Network.Edges {
-		e.Paths[history.ByHand] = []string{history.ByHand}
-	}
+	s.addByHand()
 	s.Edges[0].Horizons[history.ByHand] = at(106)
 	byHand(s.admit(1, "a-film", 20, 30))
 	byHand(s.admit(1, "a-session", 60, 6))
 	s.fault(history.Pause, "pause", 2, 50)
 	byHand(s.refuse(16, "c1", 100, history.Rejected))
 	return s
+}
+
+func (s *script) addByHand() {
+	s.Network.Links[history.ByHand] = history.Link{Capacity: 100, Thin: true}
+	for _, e := range s.Network.Edges {
+		e.Paths[history.ByHand] = []string{history.ByHand}
+	}
 }
 
 func byHand(op *history.Op) {
@@ -51,12 +53,7 @@ func TestJudgesADarkEdgesRoomInTwoSteps(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			s := darkScript()
 			c.write(s)
-			s.nameIncarnations()
-			found := Judge(&s.Record).Violations
-			delete(found, Empty)
-			if got := slices.Collect(maps.Keys(found)); c.want == right && len(got) > 0 || c.want != right && !slices.Equal(got, []Name{c.want}) {
-				t.Errorf("want %q, got %v", c.want, found)
-			}
+			s.expect(t, c.want)
 		})
 	}
 }

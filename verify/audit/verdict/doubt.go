@@ -128,7 +128,8 @@ func (j *judge) checkUnconfirmed() {
 // isUnasked reports whether a read shows what a break has restored, and no answer has vouched for since.
 func (j *judge) isUnasked(w withheld) bool {
 	lost := j.lastLoss(w.op.Edge, w.op.Done)
-	return reads(w.op) && lost != 0 && !slices.ContainsFunc(w.story, func(earlier *history.Op) bool {
+	isNew := w.story[0].Call == history.Reserve && w.story[0].Sent > lost
+	return reads(w.op) && lost != 0 && !isNew && !slices.ContainsFunc(w.story, func(earlier *history.Op) bool {
 		return vouchesAfter(earlier, lost) && earlier.Done <= w.op.Sent
 	})
 }

@@ -142,6 +142,11 @@ var tailCases = []example{
 	{"put off with room beside it", Unconfirmed, func(s *script) { s.wiped(); s.putOffLater(34) }},
 	{"unconfirmed while nobody asks", right, func(s *script) { s.wiped(); s.unconfirmedLater(34) }},
 	{"the same after damage that may be a break", right, func(s *script) { s.fault(history.DiskLoss, history.Corrupt, 2, 3); s.unconfirmedLater(34) }},
+	{"unconfirmed though it is new, and its admit went unanswered", Unconfirmed, func(s *script) {
+		s.wiped()
+		s.refuse(4, "a2", 1, history.Uncertain).TTL = at(3)
+		s.show(6.5, history.Get, "a2", 1, 7).Got.Unconfirmed = true
+	}},
 	{"unconfirmed again with room", Unconfirmed, func(s *script) {
 		s.wiped()
 		s.admit(1.2, "a2", 1, 7)

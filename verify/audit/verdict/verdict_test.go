@@ -127,6 +127,21 @@ func (s *script) nameIncarnations() {
 
 const right Name = ""
 
+// expect wants the record to be right, or to show just one kind of violation.
+func (s *script) expect(t *testing.T, only Name) {
+	t.Helper()
+	s.nameIncarnations()
+	found := Judge(&s.Record).Violations
+	delete(found, Empty)
+	var want []Name
+	if only != right {
+		want = append(want, only)
+	}
+	if !slices.Equal(slices.Collect(maps.Keys(found)), want) {
+		t.Errorf("want %v, got %v", want, found)
+	}
+}
+
 type example struct {
 	name  string
 	want  Name
@@ -349,16 +364,7 @@ func TestNamesEachViolation(t *testing.T) {
 			s := newScript()
 			s.admit(1, "a1", 60, 6)
 			c.write(s)
-			s.nameIncarnations()
-			found := Judge(&s.Record).Violations
-			delete(found, Empty)
-			var want []Name
-			if c.want != right {
-				want = append(want, c.want)
-			}
-			if !slices.Equal(slices.Collect(maps.Keys(found)), want) {
-				t.Errorf("want %v, got %v", want, found)
-			}
+			s.expect(t, c.want)
 		})
 	}
 }
