@@ -58,6 +58,24 @@ At that pace `dark-backups` missed a fence that stood for a second, and the neig
 A run of `upgrade` showed a third. A wiped edge's fence ended on time, and a new leader then listed its new life as silent for a moment. The audit took that horizon for the fence's, and reported both `early-reclaim` and `quota-stuck`.
 Once a fence has been shown, a listing without it now counts as its end, so one that comes too soon is still an early reclaim.
 
+A run of `dark-backups` had 37 reads go unanswered in settled time. That was [a fault of the product](bugs/a-neighbours-slow-reply-passed-for-time-gained.md), and the audit stays as it was.
+
+## Tests that passed without their fixes
+
+When reads stopped confirming, eight tests were changed to confirm with a renewal. They all passed, and looked as strict. A second model tester then took out the line of the product that each older test had been written for.
+
+| Test | Without its line | Why, and what it does now |
+| --- | --- | --- |
+| `AnEventConfirmsWhatWaitedForALimitThatWasLiftedWhileItsEdgeWasDown` | It passed. | Under a fence a listing now blames the link, and so never the limit. The fence now ends first, and the limit alone lacks room. |
+| `AnEventTakesBackAListedOverdraftThatEndsBeforeAStewardHasAnswered` | It passed. | The first link now stayed short until the renewal, which came after the other steward's answer. The renewal now comes before the restart. |
+| `WhatMovedAfterABreakCarriesOnThroughARestartAndTheEndOfItsFence` | It passed without the checker's allowance for a move. | Its first read came before the order was logged, so the allowance for an earlier confirmation was enough. It now reads later. |
+
+Two excuses were wider than the rule. The audit let an id that was new since the break read as `unconfirmed`, if its admit had gone unanswered.
+And the edge's random test let any reservation do so with no event while another had yet to ask. Both now excuse only what was restored. The audit's check of the room beside a fence had no unit case, and has four.
+
+On real processes, 20 films of four hours went through a lost disk, a `link-down`, a power loss and `fence end` with no renewal. None was dropped or stranded, and the neighbour got 62 sessions beside the fence, where 0.8.0 gave it 47.
+The Go client, the gate and Rx never read `unconfirmed`. A program that took the 0.8.0 comment at its word, and waited for a read to confirm before it extended, does not keep working, so the changelog gives that step.
+
 ## A planted bug that shows sooner
 
 The planted bug "use is declared to a refounded steward" used to be caught as `overbooked`. It is now caught as `over-granted`, at the refounding itself: the edges hold 12.1 Gbps of a link of 10 before any caller has used it.
