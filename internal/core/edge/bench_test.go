@@ -45,7 +45,7 @@ type loaded struct {
 	refused  int
 }
 
-func newLoaded(b *testing.B, classes string, live int, edit func(*call.Request, int)) *loaded {
+func newLoaded(b testing.TB, classes string, live int, edit func(*call.Request, int)) *loaded {
 	l := &loaded{cluster: newCluster(b, network{up: "100Tbps", main: "100Tbps", spare: "100Tbps", classes: classes}), edit: edit}
 	l.machine, l.Net.Encode = l.Machines[l.follower()], false
 	l.edge = &timedNode{Node: l.node(l.machine.ID)}

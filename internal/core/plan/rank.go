@@ -29,7 +29,11 @@ func (p *Plan) Rank() Rank {
 
 // After reports whether r supersedes o.
 func (r Rank) After(o Rank) bool {
-	return cmp.Or(cmp.Compare(r.Arbiter, o.Arbiter), cmp.Compare(r.Version-r.Unsigned, o.Version-o.Unsigned), cmp.Compare(r.Version, o.Version)) > 0
+	if r.Arbiter != o.Arbiter {
+		return r.Arbiter > o.Arbiter
+	}
+	signed, other := r.Version-r.Unsigned, o.Version-o.Unsigned
+	return signed > other || signed == other && r.Version > o.Version
 }
 
 // Succeeds reports whether r is the very next after o, with no refounding between them.

@@ -46,8 +46,7 @@ func (b *Books) Rewish(k book.Key, from *book.Entry) {
 	entry.Sequence, entry.Terms = from.Sequence, from.Terms
 	text := slices.Clone(b.Text(k))
 	if b.trial != nil {
-		b.Router.Hold(b.Router.RouteOf(&entry))
-		b.trial.try(k, standing{text: text, entry: entry, covered: b.IsCovered(k)}, func() { b.Rewish(k, &entry) })
+		b.trial.rewish(k, text, entry)
 		return
 	}
 	b.Book.PutBytes(k, text, entry)

@@ -192,7 +192,7 @@ func (b *Books) Release(k book.Key, entry book.Entry, note call.Note, until unit
 
 func (b *Books) free(k book.Key, entry book.Entry, v book.Event, until unit.Time) {
 	if b.trial != nil {
-		b.trial.try(k, standing{}, func() { b.free(k, entry, v, until) })
+		b.trial.free(k, entry, v, until)
 		return
 	}
 	text, r := b.Book.Text(k), b.Router.RouteOf(&entry)

@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/edge/routes"
+	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
 	"headroom/internal/core/work"
 )
@@ -96,6 +97,17 @@ func (t *Trial) admit(k book.Key, c *Change, was Holding, old book.Entry, kind c
 	own := *c
 	own.Text = slices.Clone(c.Text)
 	t.try(k, standing{text: own.Text, entry: own.Entry, covered: t.books.tracksCover()}, func() { t.books.admit(t.Asker, k, &own, &was, old, kind) })
+}
+
+// free and rewish are apart from the books' own, whose arguments these closures would move to the heap outside a trial too.
+func (t *Trial) free(k book.Key, entry book.Entry, v book.Event, until unit.Time) {
+	t.try(k, standing{}, func() { t.books.free(k, entry, v, until) })
+}
+
+func (t *Trial) rewish(k book.Key, text []byte, entry book.Entry) {
+	b := t.books
+	b.Router.Hold(b.Router.RouteOf(&entry))
+	t.try(k, standing{text: text, entry: entry, covered: b.IsCovered(k)}, func() { b.Rewish(k, &entry) })
 }
 
 // try lets a key stand in another way, or end. The deed makes that change for good.
