@@ -47,6 +47,7 @@ var allCrowds = []crowd{
 	{"storm", bench.JSON, 512, saturated},
 	{"grpc-storm", bench.Unary, 512, saturated},
 	{waves, bench.JSON, 100, saturated},
+	{comeback, bench.JSON, 7500, saturated},
 }
 
 // waves is a storm whose callers begin their handshakes together, some time after they have connected.
@@ -155,10 +156,13 @@ func becomeCrowd(orders string) (err error) {
 		c.options.TLS.ClientSessionCache = nextWave{}
 	}
 	_ = socket.MakeRoom(2 * c.callers) // With a lower limit, the crowd only stalls now and then.
-	if c.rate == saturated {
-		err = c.storm(context.Background())
-	} else {
-		err = c.dwell(context.Background())
+	switch ctx := context.Background(); {
+	case c.name == comeback:
+		c.comeBack(ctx)
+	case c.rate == saturated:
+		err = c.storm(ctx)
+	default:
+		err = c.dwell(ctx)
 	}
 	took := c.admitted.h.Summary()
 	fmt.Printf("%6.0f %6d %8.2f %8.2f", float64(took.Count)/c.Until.Sub(c.From).Seconds(), c.failures.Load(), took.P50, took.P99)

@@ -165,7 +165,15 @@ func (c *Conn) AwaitTurn() {
 }
 
 // AwaitHandshake comes before the costly part of a TLS handshake. Thousands of clients may begin theirs at once, long after they have connected.
-func (c *Conn) AwaitHandshake() { c.listener.awaitHandshakesTurn(c.evicted) }
+//
+// It fails if the client has given up, or the connection has been closed. Once the kernel's queue is longer than the clients'
+// patience, that is true of nearly all, and their handshakes would keep it that long for good.
+func (c *Conn) AwaitHandshake() error {
+	if !c.listener.awaitHandshakesTurn(c.evicted, c.HungUp) {
+		return net.ErrClosed
+	}
+	return nil
+}
 
 // YieldTurn follows a whole slice of work, and returns once every other connection has been heard.
 func (c *Conn) YieldTurn() { c.listener.awaitTurn(c.Party(), c.evicted) }

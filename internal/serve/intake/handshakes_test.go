@@ -14,7 +14,9 @@ func TestNoConnectionIsAcceptedWhileHandshakesWait(t *testing.T) {
 
 	l.shaking.Enter() // This stands for a handshake that has yet to get its turn.
 	close(waiting.evicted)
-	waiting.AwaitHandshake() // An evicted one leaves the line.
+	if waiting.AwaitHandshake() == nil {
+		t.Error("an evicted connection may go on without a turn")
+	}
 	dial()
 	accepted := make(chan *Conn)
 	go func() { accepted <- must(l.Accept()) }()
@@ -26,5 +28,7 @@ func TestNoConnectionIsAcceptedWhileHandshakesWait(t *testing.T) {
 	l.shaking.Leave()
 	c := <-accepted
 	defer c.Close()
-	c.AwaitHandshake()
+	if err := c.AwaitHandshake(); err != nil {
+		t.Error(err)
+	}
 }

@@ -141,6 +141,17 @@ func TestTheLastPlacesAreACrowd(t *testing.T) {
 	}
 }
 
+func TestOfManyPlacesOnlyTheLast256AreACrowd(t *testing.T) {
+	const places = 8192
+	l, _ := listen(t, places)
+	for open := 1; open <= places; open++ {
+		l.open[new(Conn)] = nil
+		if l.crowded() != (places-open < 256) {
+			t.Fatalf("with %d open, crowded is %v", open, l.crowded())
+		}
+	}
+}
+
 func TestNewConnectionsDoNotQueueBehindCalls(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const callers, newcomers = 500, 40

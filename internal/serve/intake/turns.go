@@ -64,17 +64,22 @@ const handshakeTime = time.Millisecond
 
 // awaitHandshakesTurn lets one go on after each look at the network, since an answer needs several looks.
 // It lets more go on if the others' work makes the looks rare. See journal/crowds-at-the-door.md.
-func (l *Listener) awaitHandshakesTurn(evicted <-chan struct{}) {
+// One whose client is gone when it reaches the head of the line uses no turn, and must not go on.
+func (l *Listener) awaitHandshakesTurn(evicted <-chan struct{}, gone func() bool) (goOn bool) {
 	if entered := l.shaking.enterUnless(evicted); !entered {
-		return
+		return false
 	}
 	defer l.shaking.Leave()
+	if gone() {
+		return false
+	}
 	if l.handshakesLeft == 0 {
 		began := time.Now()
 		l.handshakes.Wait()
 		l.handshakesLeft = min(max(1, int(time.Since(began)/handshakeTime)), acceptsInTurn)
 	}
 	l.handshakesLeft--
+	return true
 }
 
 // awaitAcceptsTurn also lets the waiting handshakes go first, so that connections for which there is no time yet stay in the kernel's queue.

@@ -57,8 +57,7 @@ func Serve(ctx context.Context, l net.Listener, c Config) (err error) {
 		p.tls = c.TLS.Clone()
 		p.tls.NextProtos = []string{http2.NextProtoTLS, "http/1.1"} // The server's order decides.
 		p.tls.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			hello.Conn.(*intake.Conn).AwaitHandshake()
-			return nil, nil //nolint:nilnil // That keeps the configuration.
+			return nil, hello.Conn.(*intake.Conn).AwaitHandshake() // Nil keeps the configuration.
 		}
 	}
 	if p.listener, err = intake.Listen(l, c.Connections, c.Strangers, c.Answers, c.Log); err != nil {
