@@ -118,6 +118,23 @@ func TestPlainRequestsAreReadAsProtojsonDoes(t *testing.T) {
 	})
 }
 
+// oddDates are at the limits of what either parser takes.
+var oddDates = []string{
+	"2027-01-10T06:20:04Z", "2027-01-10T06:20:04.123456789Z", "2027-01-10T06:20:04.1234567890Z", "2027-01-10T06:20:04,5Z", "2027-01-10T06:20:04.Z",
+	"2027-01-10T6:20:04Z", "2027-01-10T6:20:04.1234567890Z", "2027-01-10T06:20:04+01:00", "2027-01-10T06:20:04+24:00", "2027-01-10t06:20:04z",
+	"0000-12-31T23:59:59Z", "0001-01-01T00:00:00Z", "0001-01-01T00:00:00+01:00", "9999-12-31T23:59:59.999999999Z", "9999-12-31T23:59:59-01:00",
+	"1969-12-31T23:59:59.5Z", "2027-02-29T00:00:00Z", "2016-12-31T23:59:60Z", "2027-01-10T24:00:00Z", "2027-01-10", "Z", "",
+}
+
+func FuzzPlainDates(f *testing.F) {
+	for _, date := range oddDates {
+		f.Add(date)
+	}
+	f.Fuzz(func(t *testing.T, date string) {
+		readsAlike(t, []byte(`{"expiresAt":"`+date+`"}`), new(v1.ExtendRequest))
+	})
+}
+
 func FuzzPlainRequests(f *testing.F) {
 	f.Add([]byte(`{"operations":[{"reserve":{"id":"a","links":["b"],"kbps":1,"ttl":"1.5s","revision":"7"}},{"modify":{"kbps":0}}],"atomic":true}`))
 	f.Fuzz(func(t *testing.T, text []byte) { readsAlike(t, text, new(v1.BatchRequest)) })
