@@ -174,7 +174,7 @@ groups:
       - alert: HeadroomQuotaLagging
         expr: >
           sum by (job) (rate(headroom_rejects_total{reason="quota_on_its_way"}[5m]))
-          > 0.001 * sum by (job) (rate(headroom_operations_total{op=~"reserve|ensure"}[5m]))
+          > 0.001 * (sum by (job) (rate(headroom_admits_total[5m])) + sum by (job) (rate(headroom_rejects_total[5m])))
         for: 15m
         labels: {severity: warning}
         annotations:

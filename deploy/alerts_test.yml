@@ -262,6 +262,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'headroom_rejects_total{job="headroom", instance="a", reason="quota_on_its_way"}', values: 0+20x30}
+      - {series: 'headroom_admits_total{job="headroom", instance="a"}', values: 0+9980x30}
       - {series: 'headroom_operations_total{job="headroom", instance="a", op="reserve"}', values: 0+10000x30}
     alert_rule_test:
       - alertname: HeadroomQuotaLagging
@@ -274,18 +275,34 @@ tests:
     interval: 1m
     input_series:
       - {series: 'headroom_rejects_total{job="headroom", instance="a", reason="quota_on_its_way"}', values: 0+5x30}
-      - {series: 'headroom_operations_total{job="headroom", instance="a", op="reserve"}', values: 0x30}
+      - {series: 'headroom_admits_total{job="headroom", instance="a"}', values: 0+9995x30}
+      - {series: 'headroom_operations_total{job="headroom", instance="a", op="reserve"}', values: 0+0x30}
       - {series: 'headroom_operations_total{job="headroom", instance="a", op="ensure"}', values: 0+10000x30}
     alert_rule_test:
       - alertname: HeadroomQuotaLagging
         eval_time: 19m
         exp_alerts: []
 
+  - name: "HeadroomQuotaLagging: their renewals do not"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_rejects_total{job="headroom", instance="a", reason="quota_on_its_way"}', values: 0+20x30}
+      - {series: 'headroom_admits_total{job="headroom", instance="a"}', values: 0+9980x30}
+      - {series: 'headroom_operations_total{job="headroom", instance="a", op="reserve"}', values: 0+0x30}
+      - {series: 'headroom_operations_total{job="headroom", instance="a", op="ensure"}', values: 0+1000000x30}
+    alert_rule_test:
+      - alertname: HeadroomQuotaLagging
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, severity: warning}
+            exp_annotations: {summary: "More than 0.1% of reserves are rejected while quota is on its way."}
+
   - name: "HeadroomQuotaLagging: a full link is no lag"
     interval: 1m
     input_series:
       - {series: 'headroom_rejects_total{job="headroom", instance="a", reason="quota_on_its_way"}', values: 0+5x30}
-      - {series: 'headroom_rejects_total{job="headroom", instance="a", reason="link_full"}', values: 0+5000x30}
+      - {series: 'headroom_rejects_total{job="headroom", instance="a", reason="link_full"}', values: 0+9000x30}
+      - {series: 'headroom_admits_total{job="headroom", instance="a"}', values: 0+995x30}
       - {series: 'headroom_operations_total{job="headroom", instance="a", op="reserve"}', values: 0+10000x30}
     alert_rule_test:
       - alertname: HeadroomQuotaLagging
