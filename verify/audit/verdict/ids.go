@@ -107,15 +107,15 @@ func (j *judge) addListings(edge string, stories map[string]story) {
 				Call: history.List, Edge: edge, ID: r.ID, Sent: listing.Sent, Done: listing.Done, Outcome: outcome, Got: r,
 			})
 		}
-		listed, expiries := map[string]bool{}, map[string]time.Duration{}
+		listed, shown := map[string]bool{}, map[string]history.Reservation{}
 		for _, item := range listing.Items {
-			if listed[item.ID] && !j.mayBeginAgain(&listing, item.ID, expiries[item.ID]) {
+			if listed[item.ID] && !j.mayBeginAgain(&listing, shown[item.ID], item) {
 				j.violate(WrongAnswer, "%s listed %s twice at %v", edge, item.ID, listing.Sent)
 			}
 			if listing.Owner != "" && item.Owner != listing.Owner {
 				j.violate(WrongAnswer, "%s listed %s of %q for the owner %q", edge, item.ID, item.Owner, listing.Owner)
 			}
-			listed[item.ID], expiries[item.ID] = true, item.Expires
+			listed[item.ID], shown[item.ID] = true, item
 			if !j.isGateways(edge, item.ID) {
 				add(history.Live, item)
 			}

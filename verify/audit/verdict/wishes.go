@@ -160,11 +160,13 @@ func (j *judge) noteWatching(all wishes, w *history.Wish) {
 	}
 }
 
-// mayBeginAgain reports whether an id that a listing has shown with some expiry can have ended, and been admitted anew, before its last page.
+// mayBeginAgain reports whether a reservation that a listing has shown can have ended before its last page, and the next can be its successor.
 // Only Ensure can use an id again so soon.
-func (j *judge) mayBeginAgain(l *history.Listing, id string, expires time.Duration) bool {
+func (j *judge) mayBeginAgain(l *history.Listing, first, next history.Reservation) bool {
+	id := first.ID
 	releases := func(w history.Wish) bool {
 		return w.Edge == l.Edge && w.ID == id && w.Call == history.Release && w.Sent <= l.Done && (w.Done >= l.Sent || !w.Decided())
 	}
-	return (history.IsBox(id) || history.IsViewer(id)) && (expires <= l.Done+j.Skew || slices.ContainsFunc(j.Wishes, releases))
+	mayEnd := first.Expires <= l.Done+j.Skew || slices.ContainsFunc(j.Wishes, releases)
+	return (history.IsBox(id) || history.IsViewer(id)) && mayEnd && next.Revision != first.Revision
 }

@@ -32,8 +32,11 @@ func (s *script) outdated(when float64, sequence, by uint64, shown history.Reser
 	w.Known, w.Got = by, shown
 }
 
-func (s *script) listTwice() {
-	s.Listings = append(s.Listings, history.Listing{Edge: "b", Sent: at(3), Done: at(3.5), Items: []history.Reservation{standing(20, 4), standing(20, 5.2)}})
+// listTwice shows the box at the revision 0 and then at another.
+func (s *script) listTwice(until float64, revision uint64) {
+	again := standing(20, 5.2)
+	again.Revision = revision
+	s.Listings = append(s.Listings, history.Listing{Edge: "b", Sent: at(3), Done: at(until), Items: []history.Reservation{standing(20, 4), again}})
 }
 
 // Each case follows an admit of 20 kbps at 2 s, with the sequence 5.
@@ -55,8 +58,9 @@ func TestNamesEachViolationOfEnsure(t *testing.T) {
 		"nobody has outdated it":           {WrongAnswer, func(s *script) { s.outdated(3, 6, 7, standing(20, 4)) }},
 		"a rejection lowers it":            {WrongTerms, func(s *script) { s.wish(3, 6, 200, history.Rejected).Got = standing(10, 5) }},
 		"a renewal is too short":           {Shortened, func(s *script) { s.wish(3, 5, 20, history.Live).Got.Expires = at(4) }},
-		"a listing shows it twice":         {WrongAnswer, func(s *script) { s.listTwice() }},
-		"it begins again during a listing": {right, func(s *script) { s.listTwice(); s.switchOff(3.1, 5); s.wish(3.2, 6, 20, history.Live) }},
+		"a listing shows it twice":         {WrongAnswer, func(s *script) { s.listTwice(3.5, 1) }},
+		"a slow one shows it renewed":      {WrongAnswer, func(s *script) { s.listTwice(4.5, 0); s.wish(3.2, 5, 20, history.Live) }},
+		"it begins again during a listing": {right, func(s *script) { s.listTwice(3.5, 1); s.switchOff(3.1, 5); s.wish(3.2, 6, 20, history.Live) }},
 		"a box overbooks":                  {Overbooked, func(s *script) { s.wish(3, 6, 50, history.Live) }},
 		"a repeat lowers it": {WrongTerms, func(s *script) {
 			s.Wishes[0].Fallback = 10
