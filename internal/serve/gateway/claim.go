@@ -54,8 +54,6 @@ func (v *viewer) tryClaim(ctx context.Context) error {
 		return err
 	case standing != nil && !v.isElsewhere(standing):
 		return v.renew(ctx, standing)
-	case own.GetRejected() != nil && !lacksRoom(own.GetRejected()):
-		return rejectedError{own.GetRejected()}
 	}
 	live, err := v.findAmong(ctx, 0, v.ids())
 	switch {

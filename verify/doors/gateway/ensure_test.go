@@ -117,3 +117,17 @@ func TestAViewerUnderAnotherIDIsNotBookedAgainUnderItsOwn(t *testing.T) {
 		t.Errorf("two paths took these admits: %v", admits)
 	}
 }
+
+// A gateway of 0.8.0 gives a viewer another id without keeping its own dead.
+func TestAViewerWhoIsBookedPassesWhateverItsOwnIDIsRejectedFor(t *testing.T) {
+	t.Parallel()
+	c := rig.StartCluster(t, network)
+	g, edge := c.StartGateway(), c.Client("e1")
+	rig.Eventually(t, func() error {
+		_, err := edge.Reserve(t.Context(), &v1.ReserveRequest{Id: "tv~again-1", Path: "iptv", Kbps: 1, Owner: "10.1.0.7", Ttl: durationpb.New(time.Hour)})
+		return err
+	})
+	c.Headroom("link-down", "thin")
+	rig.Eventually(t, func() error { return has(knock(g, "id=new&path=iptv&kbps=1"), "REASON_LINK_DOWN") })
+	rig.Check(t, has(fetch(http.DefaultClient, g.URL+"/gate?id=tv&path=iptv&kbps=1", "", api.SubscriberHeader, "10.1.0.7"), "204"))
+}
