@@ -84,3 +84,32 @@ and cannot take over what `Reserve` made. Sessions would need both ways until fe
 An admit and its release cost a quarter more than with `Reserve` on a stream. The largest part that a profile shows is the map of bars, at 5%. Not looking there for a new id gained 3%.
 
 The first version made `Reserve` and `Release` 3% slower on a saturated stream (12.7 to 13.1 µs, and 12.4 to 12.8). A Release looked its id up twice, and each slot had another word. Both have gone since, with other changes to the book, and were not timed by themselves.
+
+## What a model tester found
+
+**One that had to give way never reached its later options.** With the options `bare` and `alt`, and `bare` lowered, a higher sequence was rejected although `alt` was empty. The `Modify` in the trial took the first option, since
+staying always fits, and the `Extend` then refused it. The test had only changes with one option. The batch's search now passes over that option, as it does those of earlier parts.
+Dropping the options that cross the link beforehand would be simpler, but a box may leave a refused channel for one that goes on flowing there.
+
+**A lower rate on that link is still rejected**, even if the link would then fit. A `Modify` lowers it, and an `Extend` passes once the steward has heard. The edge cannot know that beforehand.
+Renewing whatever is lowered would let a box stay for good by giving up a kbps each time. Lowering without renewing would need `admitted` for less than the ttl, or `rejected` with the old terms gone. A short `ttl` asks for just that, and the manual says so.
+
+**After an operator's `Modify`, a repeat was `admitted` with terms that it had not asked for**, such as another path at a seven-hundredth of the rate. A `Modify` now sets `Unmet`, which has come to mean that the options must be compared.
+So a repeat is also admitted again once an operator has put the terms right.
+
+**The gate refused a viewer who was booked** under another id, if its own was unknown and was rejected for anything but room. A gateway of 0.8.0 leaves such viewers. The gate now looks at the other ids after any rejection.
+
+One path for every ttl and version cannot be one call. Version 7 has no `Ensure`, and any call that admits before it looks rests on the minute for which an id stays dead. Looking first, with all the ids in one batch, would be one path of two calls,
+and would read 16 to 242 ids for every piece. We did not build that.
+
+**The alert about lagging quota** was diluted by renewals, and by the two `Ensure`s of each piece at the gate. It now divides by the admits and the rejections.
+
+### After a blackout
+
+If no stopwatch has measured the gap, an id whose expiry has passed gives `unavailable` for what was left of its ttl. A caller of `Reserve` takes a new id, but a box has one for good. In a test it waited out all 90 s.
+
+| Option | What it costs |
+| --- | --- |
+| Renew it as if it were live, since it would be admitted in either history | We built this. It keeps every hard promise, but a listing has already left the id out, no event tells of its return, and its bill runs through the blackout. Of 600 chaos seeds with boxes, 12 failed as `revived`. |
+| End it and admit its successor, as just after an expiry | If it is the wall clocks that are wrong, that ends it early, and a shorter `ttl` shortens it. |
+| **Let the caller do so in an atomic batch** | The box needs a rule for it. The edge refused even this, since it screened the `Ensure` before the `Release` was tried. |

@@ -18,7 +18,7 @@ type Bar struct {
 // Wish is a hash of the terms that an Ensure asks for. It is even, and not zero. Logs hold it.
 type Wish uint64
 
-// Unmet is set in the Terms of an entry that has a sequence, beside the Wish, while it has none of the options that were asked for.
+// Unmet is set in the Terms of an entry that has a sequence, beside the Wish, while it may have none of the options that were asked for.
 const Unmet = 1
 
 // Bar returns what an entry that has a sequence leaves when it expires.

@@ -1,6 +1,7 @@
 package edge_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -288,4 +289,109 @@ func TestSequencesAreRefusedUntilEveryNodeCanReadThem(t *testing.T) {
 	c.expect(call.Unsupported, wish(1, "bare", mbps))
 	c.expect(call.Unsupported, switchOff(1))
 	c.uses(0, 0, 0, 0)
+}
+
+func TestAnEnsureThatMustGiveWayTakesALaterOptionOffTheLink(t *testing.T) {
+	for name, together := range map[string]bool{"alone": false, "in an atomic batch": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, network{})
+			either := wish(1, "", 600*mbps)
+			either.Options = []call.Option{{Path: "bare"}, {Path: "bare", Rate: 500 * mbps}, {Path: "alt"}}
+			old := c.atOnce(0, either)
+			c.apply(network{main: "100Mbps"})
+			c.Run(5 * time.Second)
+			c.expect(call.Rejected, either)
+			if either.Sequence++; together {
+				either = patiently(atomically(either, c.reserve("alt", mbps)))
+			}
+			c.expect(call.OK, either)
+			if moved := c.get(0, "box"); moved.Path != "alt" || moved.Expires <= old.Expires {
+				t.Errorf("it goes on as %+v", moved)
+			}
+		})
+	}
+}
+
+// An Ensure changes nothing that it cannot also renew, and what has been refused stays so while its link lacks room.
+func TestABoxThatMustGiveWayStepsDownWithATTLThatRenewsNothing(t *testing.T) {
+	c := newCluster(t, network{})
+	c.atOnce(0, wish(1, "bare", 600*mbps))
+	c.apply(network{main: "100Mbps"})
+	c.Run(5 * time.Second)
+	if a := c.expect(call.Rejected, wish(2, "bare", 50*mbps)); a.Standing.Rate != 600*mbps {
+		t.Fatalf("it stands as %+v", a.Standing)
+	}
+	lowered := c.atOnce(0, wish(3, "bare", 50*mbps, lasting(time.Second)))
+	c.Run(time.Second)
+	if renewed := c.atOnce(0, wish(4, "bare", 50*mbps)); renewed.Expires <= lowered.Expires {
+		t.Errorf("%+v is renewed as %+v", lowered, renewed)
+	}
+}
+
+// blackOutPastExpiry leaves the box's id in doubt, since no stopwatch has measured the gap.
+func (c *cluster) blackOutPastExpiry() {
+	c.atOnce(0, wish(5, "bare", 900*mbps))
+	for _, m := range c.Machines {
+		m.PowerOff()
+	}
+	c.Run(10 * time.Minute)
+	for _, m := range c.Machines {
+		c.start(m.ID)
+	}
+	c.ready(0)
+	c.Run(2 * time.Second)
+}
+
+func TestKnownIssueAnEnsureIsUnavailableForATTLAfterABlackout(t *testing.T) {
+	c := newCluster(t, network{})
+	c.blackOutPastExpiry()
+	for _, r := range []call.Request{wish(5, "bare", 900*mbps), wish(6, "bare", mbps)} {
+		if a := c.ask(0, r); a.Outcome != call.Unavailable {
+			t.Errorf("sequence %d is answered %+v, so this is no longer a known issue", r.Sequence, a)
+		}
+	}
+	c.Run(90 * time.Second)
+	c.atOnce(0, wish(5, "bare", 900*mbps))
+}
+
+func TestABoxTakesItsRoomBackAfterABlackoutWithOneAtomicBatch(t *testing.T) {
+	c := newCluster(t, network{})
+	c.blackOutPastExpiry()
+	c.expect(call.Unavailable, atomically(switchOff(4), wish(6, "bare", mbps)))
+	c.expectParts(atomically(switchOff(5), wish(6, "bare", 2000*mbps)), call.Aborted, call.Rejected)
+	c.uses(0, 0, 900*mbps, 0)
+	c.expectParts(patiently(atomically(switchOff(6), wish(7, "bare", 900*mbps))), call.OK, call.OK)
+	c.Run(89 * time.Second)
+	c.get(0, "box")
+	c.uses(0, 0, 900*mbps, 0)
+}
+
+func TestARepeatIsAdmittedOnlyWhileTheIDHasOneOfItsOptions(t *testing.T) {
+	c := newCluster(t, network{})
+	stated := wish(1, "bare", 0, atRates(8*mbps, 2*mbps), inGroup("news"))
+	c.atOnce(0, stated)
+	c.must(0, call.Request{Op: call.Modify, ID: "box", Path: "alt"})
+	c.reboot()
+	if a := c.expect(call.Rejected, stated); a.Standing == nil || a.Standing.Path != "alt" || a.Left < 89*time.Second {
+		t.Errorf("an operator has moved it, and a repeat leaves %+v for %v", a.Standing, a.Left)
+	}
+	c.must(0, call.Request{Op: call.Modify, ID: "box", Path: "bare"})
+	c.atOnce(0, stated)
+	c.must(0, call.Request{Op: call.Modify, ID: "box", Rate: mbps})
+	if raised := c.atOnce(0, stated); raised.Rate != 8*mbps {
+		t.Errorf("an operator has lowered it, and a repeat leaves %+v", raised)
+	}
+}
+
+func TestTheHighestSequenceIsKeptLikeAnyOther(t *testing.T) {
+	const highest = math.MaxUint64
+	c := newCluster(t, network{})
+	c.atOnce(0, wish(1, "bare", mbps))
+	c.Run(time.Second)
+	c.atOnce(0, wish(highest, "bare", mbps)) // Its event is a mere renewal.
+	c.reboot()
+	c.expectOvertaken(wish(highest-1, "bare", mbps), highest, true)
+	c.expect(call.OK, switchOff(highest))
+	c.reboot()
+	c.expectOvertaken(wish(highest, "bare", mbps), highest, false)
 }

@@ -22,6 +22,7 @@ type batch struct {
 	weighed int           // Its parts have weighed so many shares.
 	whole   quota.Weighing
 	search  search
+	yields  bool // The part that failed is an Ensure whose option would have to give way.
 
 	overAllowance   *call.Answer // This is the rejection of the first part that lacks a long allowance,
 	overAllowanceAt int          // and that is the part.
@@ -46,7 +47,7 @@ func (d *Desk) attempt(r *call.Request, patient bool) *call.Answer {
 	b, admits, admitted, lapsed, logged := &d.batch, d.admits, d.admitted, d.lapsed, d.Log.Pending()
 	trial := d.BeginTrial(keyOf(&r.Parts[0]), len(r.Parts))
 	defer trial.Close()
-	b.overAllowance = nil
+	b.overAllowance, b.yields = nil, false
 	results, failure := d.tryParts(r, trial, patient)
 	trial.TakeBack()
 	invariant.Check(d.Log.Pending() == logged, "a trial logs nothing")
@@ -63,7 +64,7 @@ func (d *Desk) attempt(r *call.Request, patient bool) *call.Answer {
 	case failure == nil:
 		return d.rejectWhole(r, trial)
 	case failure.Outcome == call.Unavailable: // That is about the edge, and leaves open what an earlier attempt has done.
-	case b.search.mayCure(trial.Part, failure) && b.search.next(trial.Part, nil, b.weighed):
+	case b.yields && b.search.next(trial.Part+1, nil, b.weighed), b.search.mayCure(trial.Part, failure) && b.search.next(trial.Part, nil, b.weighed):
 		return nil
 	default:
 		b.failed = trial.Part

@@ -100,12 +100,23 @@ func (d *Desk) repeatWish(r *call.Request, k book.Key, old book.Entry, patient b
 	}
 	switch {
 	case patient && refusal != nil && worthWaiting(refusal):
-	case old.Terms&book.Unmet == 0:
+	case old.Terms&book.Unmet == 0, d.hasOption(r, k, &old):
 		return d.renewWish(r, k)
 	case refusal == nil || refusal.Outcome != call.Rejected:
 		refusal = d.Router.RouteOf(&old).Shares[0].Rejection(call.RejectedBefore, 0)
 	}
 	return d.keepTerms(r, k, refusal, call.Renewed, patient)
+}
+
+// hasOption reports whether a live entry has the terms of one of a request's options.
+func (d *Desk) hasOption(r *call.Request, k book.Key, old *book.Entry) bool {
+	choices, _ := d.listWished(r, k, old)
+	return includes(choices, old)
+}
+
+// includes reports whether one of the choices from listWished leaves the terms of its entry as they are.
+func includes(choices []choice, old *book.Entry) bool {
+	return slices.ContainsFunc(choices, func(c choice) bool { return c.Entry.Revision == old.Revision })
 }
 
 // renewWish renews an entry that has what was asked for.
@@ -155,8 +166,7 @@ func (d *Desk) takeWish(r *call.Request, k book.Key, old book.Entry, patient boo
 	if refusal != nil {
 		return refusal
 	}
-	wished := choices[0].Entry
-	met := slices.ContainsFunc(choices, func(c choice) bool { return c.Entry.Revision == old.Revision })
+	wished, met := choices[0].Entry, includes(choices, &old)
 	switch a := d.changeAndRenew(r, k, choices, old, patient); {
 	case a.Outcome == call.OK:
 		d.Rewish(k, &wished) // The terms and the expiry may both have stayed.
@@ -216,7 +226,9 @@ func (d *Desk) changeAndRenew(r *call.Request, k book.Key, choices []choice, old
 	if a := d.change(r, k, choices, old, patient); a.Outcome != call.OK {
 		return a
 	}
-	return d.extend(r, k) // The change may have taken it off the link that it must leave.
+	a := d.extend(r, k) // The change may have taken it off the link that it must leave. If not, a later option may.
+	d.batch.yields = a.Outcome == call.Rejected
+	return a
 }
 
 // keepTerms renews a live entry whose change has been rejected, and returns that rejection. One that waits is renewed as it begins to, and as it ends.

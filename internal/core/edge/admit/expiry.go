@@ -74,7 +74,8 @@ func (d *Desk) due(began, expires unit.Time) unit.Time { return d.Due(d.Router.P
 // mayHaveExpired reports whether a request's answer turns on an expiry that only one of the edge's clocks has reached.
 func (d *Desk) mayHaveExpired(r call.Request) bool {
 	if !namesID(r.Op) || r.Op == call.Release {
-		return slices.ContainsFunc(r.Parts, d.mayHaveExpired)
+		// An Ensure is screened in its turn, since it may use an id that an earlier part has released.
+		return slices.ContainsFunc(r.Parts, func(part call.Request) bool { return part.Op != call.Ensure && d.mayHaveExpired(part) })
 	}
 	entry, state := d.Find(keyOf(&r))
 	return state == book.Live && entry.Expires <= d.Clock.Now() && !d.expired(entry)

@@ -103,4 +103,7 @@ func (d *Desk) order(r *call.Request, k book.Key, choices []choice, old book.Ent
 // revise marks a choice that a Modify is about to put in place of old.
 func (d *Desk) revise(r *call.Request, k book.Key, c *choice, old *book.Entry) {
 	c.Entry.Revision, c.Entry.Asked = old.Revised().Next(d.revisionTime()), driftMark(r, changedBefore(r, old)|d.changedBy(k, c, old))
+	if old.Sequence != 0 {
+		c.Entry.Terms |= book.Unmet
+	}
 }
