@@ -38,7 +38,8 @@ func (r *Runner) heedVerdict() {
 	case failed && contradicted:
 		r.wentBack = start.Contradicted
 		r.refute(record.Refutation{Why: start.Contradicted})
-	case failed: // The next start comes to the same verdict, and can break.
+	case failed: // The next start waits for the same verdict, and can break.
+		r.disk.Overruled = true
 		r.restart()
 	case passed:
 		r.judging = nil

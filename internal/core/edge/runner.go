@@ -190,7 +190,7 @@ func (r *Runner) follow() {
 		return
 	}
 	e, opening := openEdge(r.site, r.plan, out)
-	r.opensBy = r.plan
+	r.opensBy, r.disk.Overruled = r.plan, false
 	r.job = work.InOrder(opening, func() bool {
 		r.env.proves = true
 		if r.starting.Alone() {

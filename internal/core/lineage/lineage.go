@@ -14,6 +14,9 @@ import (
 // maxRuns bounds a lineage through any number of reboots.
 const maxRuns = 256
 
+// MostAlone bounds the runs in a row that have no number, so that a lineage keeps the last that had one.
+const MostAlone = maxRuns / 2
+
 // Lineage lists the latest runs of one incarnation, by the mark at which each ended. The last is the one now writing.
 type Lineage []unit.Mark
 

@@ -2,6 +2,7 @@ package start
 
 import (
 	"headroom/internal/core/edge/record"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 )
@@ -9,9 +10,6 @@ import (
 // A trusted disk in its place need not wait for its home. Once the witnesses have had their time, the edge goes on alone,
 // in a run that has no number of its own, and the start goes on beside it. That run tells no other node of itself,
 // so nothing ranks by what it writes. verify/model/alone.pml and ranks.pml check the rules, and journal/going-on-alone.md has the reasons.
-
-// mostAlone bounds the runs in a row that have no number, so that the lineage keeps the last that had one.
-const mostAlone = 128
 
 // keepsAccounts reports whether a run may spend the quota that the disk's log holds, before stewards have checked it in.
 // A log that a stopping start has declared complete may have gone on elsewhere, as a closed one may.
@@ -27,7 +25,7 @@ func (m *Machine) keepsAccounts() bool {
 func (m *Machine) aloneAt() unit.Mono {
 	runs := m.c.Own.State.Lineage
 	switch {
-	case m.alone || m.phase > judging || m.home == nil || runs.Head().Number == 0 || runs.Alone() >= mostAlone || !m.keepsAccounts():
+	case m.alone || m.c.Disk.Overruled || m.phase > judging || m.home == nil || runs.Head().Number == 0 || runs.Alone() >= lineage.MostAlone || !m.keepsAccounts():
 		return unit.Never
 	case runs.Alone() > 0 && m.c.Disk.unchanged() && m.register == nil:
 		return 0

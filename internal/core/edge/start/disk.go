@@ -24,6 +24,8 @@ type Disk struct {
 	InPlace  bool // An earlier start has found it so, and no run has followed.
 	Marked   bool // That start had the boot mark's word for the log.
 
+	Overruled bool // This process has gone on alone with the log, and that has then failed its verdict.
+
 	// The boot mark says these.
 	Log          trail.Evidence
 	PlanWentBack bool

@@ -518,6 +518,27 @@ func TestALogThatWasDeclaredCompleteNeverGoesOnAlone(t *testing.T) {
 	})
 }
 
+func TestARunThatWasOverruledDoesNotGoOnAloneAgain(t *testing.T) {
+	atOutpost(t, plan.TrustAlways, func(c *outpost) {
+		c.cutOff()
+		c.reboot(time.Second)
+		c.refoundAll(c.id)
+		c.HealAll()
+		was, again := view.Alone, 0
+		c.within(10*time.Second, "the edge breaks", func() bool {
+			stage := c.Check.View(c.m).Stage
+			if stage == view.Alone && was != view.Alone {
+				again++
+			}
+			was = stage
+			return stage == view.InDoubt
+		})
+		if again > 1 { // The plan that refounds its home makes it start again, before that home has spoken.
+			c.failf(check.Stuck, "it went on alone %d more times", again)
+		}
+	})
+}
+
 func TestAnEdgeThatWentOnAloneBreaksIfItsDiskIsNoLongerTrusted(t *testing.T) {
 	atOutpost(t, plan.TrustAlways, func(c *outpost) {
 		c.cutOff()
