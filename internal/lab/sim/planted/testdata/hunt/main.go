@@ -20,10 +20,16 @@ func main() {
 	flag.Parse()
 	debug.SetGCPercent(chaos.GCPercent)
 
-	ctx, stop := context.WithCancel(context.Background())
-	seen := map[check.Name]int{}
+	tried, seen := 0, map[check.Name]int{}
 	wanted := func(seed uint64) bool { return !*tails || chaos.LosesTails(seed) }
-	summary := chaos.RunSome(ctx, 0, *seeds, wanted, func(o chaos.Outcome) {
+	finish := func(passed bool) {
+		if fmt.Printf("in %d seeds: %v\n", tried, seen); !passed {
+			os.Exit(1)
+		}
+		os.Exit(0)
+	}
+	chaos.RunSome(context.Background(), 0, *seeds, wanted, func(o chaos.Outcome) {
+		tried++
 		v := o.Violation
 		if v == nil {
 			return
@@ -32,12 +38,8 @@ func main() {
 			fmt.Printf("seed %d: %v\n", o.Seed, v)
 		}
 		if string(v.Name) == *want {
-			stop()
+			finish(true) // The seeds that are under way may take seconds yet.
 		}
 	})
-	stop()
-	fmt.Printf("in %d seeds: %v\n", summary.Seeds, seen)
-	if *want == "" && len(seen) > 0 || *want != "" && seen[check.Name(*want)] == 0 {
-		os.Exit(1)
-	}
+	finish(*want == "" && len(seen) == 0)
 }
