@@ -48,7 +48,7 @@ var trapBugs = []bug{
 		"replica/verdict.go", "g.reachTerm(floor.Term)", "if !BUG { g.reachTerm(floor.Term) }"},
 	{"a vote floor is never lowered", check.Stuck, "TestABareMajorityDoesNotWaitForAnEntryThatOnlyADarkLeaderHas",
 		"replica/verdict.go", "awaitsLostLog() bool {", "awaitsLostLog() bool {\nif BUG { return false }"},
-	{"a vote floor goes below a known commit", check.EarlyReclaim, "TestStewardMachinesThatArePutBackTogetherGrantNothing",
+	{"a vote floor goes below a known commit", check.LedgersDiffer, "TestTestimonyAloneKeepsAStewardThatWasPutBackFromLeading",
 		"replica/probe.go", "floor() VoteFloor {", "floor() VoteFloor {\nif BUG { return VoteFloor{Term: p.term, Log: p.log} }"},
 	{"a bare majority of bound replicas waits", check.Stuck, byChaos,
 		"replica/verdict.go", "onTrust := ", "onTrust := !BUG && "},

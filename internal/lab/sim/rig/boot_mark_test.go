@@ -274,7 +274,13 @@ func TestTheBootMarkRemembersThatALogWasFoundShort(t *testing.T) {
 
 // The return arrives once the next run has been told that the quota is its own, and has spent it.
 func TestAReturnThatOutlivesItsRunTakesNothingBack(t *testing.T) {
-	evening(t, plan.TrustAlways, func(s *stage) {
+	t.Parallel()
+	t.Run("trusted", func(t *testing.T) { returnLate(t, plan.TrustAlways) }) // The next run finds the return in its log.
+	t.Run("untrusted", func(t *testing.T) { returnLate(t, plan.TrustNever) })
+}
+
+func returnLate(t *testing.T, trust plan.Trust) {
+	evening(t, trust, func(s *stage) {
 		edge, r := s.outsider(), s.request("out", most, time.Hour)
 		m := s.Machines[edge]
 		s.obtain(2*time.Second, "an admit", edge, r)
@@ -287,7 +293,11 @@ func TestAReturnThatOutlivesItsRunTakesNothingBack(t *testing.T) {
 		m.PowerOff()
 		m.Lag = 0
 		s.Run(10 * time.Second)
-		s.Start(edge)
+		if s.Start(edge); trust == plan.TrustNever {
+			s.within(2*time.Second, "the edge breaks", s.inStage(edge, view.InDoubt))
+			s.Run(time.Second)
+			s.endEveryFence(edge)
+		}
 		s.obtain(2*time.Second, "an admit", edge, s.request("out", most, time.Hour))
 		s.Run(15 * time.Second)
 	})
