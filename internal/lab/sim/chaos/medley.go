@@ -139,7 +139,11 @@ func (t *trial) hotEdge(net *topology.Topology) *topology.Edge {
 }
 
 func (t *trial) resizeHotLink(net *topology.Topology) {
-	l := &net.Links[pick(t.rand, pick(t.rand, t.hotEdge(net).Paths...).Links...)]
+	paths := t.hotEdge(net).Paths
+	if len(paths) == 0 {
+		return
+	}
+	l := &net.Links[pick(t.rand, pick(t.rand, paths...).Links...)]
 	l.Capacity = pick(t.rand, t.drawCapacity(), max(l.Capacity/3, 10*unit.Mbps))
 }
 
