@@ -17,7 +17,8 @@ type Knock struct {
 	Gateway, Edge, ID string
 	Asked             Terms
 	TTL, Sent, Done   time.Duration
-	Status            int // of HTTP, or zero if none came
+	Status            int  // of HTTP, or zero if none came
+	Undecided         bool // it came with Retry-After, which says that no edge has decided it
 }
 
 func (k Knock) String() string {

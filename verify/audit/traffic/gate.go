@@ -71,7 +71,7 @@ func (l *Load) knock(client *http.Client, k history.Knock, subscriber string) {
 	if response, err := client.Do(request); err == nil {
 		defer response.Body.Close()
 		_, _ = io.Copy(io.Discard, response.Body) // only to keep the connection
-		k.Status = response.StatusCode
+		k.Status, k.Undecided = response.StatusCode, response.Header.Get("Retry-After") != ""
 	}
 	k.Done = l.Now()
 	l.note(func(r *history.Record) { r.Knocks = append(r.Knocks, k) })

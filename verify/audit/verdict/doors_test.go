@@ -180,6 +180,8 @@ var doorCases = []example{
 	{"a viewer is not renewed", WrongGate, func(s *script) { s.viewed(http.StatusNoContent, 10, 1.9) }},
 	{"a viewer holds for too long", WrongGate, func(s *script) { s.viewed(http.StatusNoContent, 10, 3); s.Knocks[0].TTL = at(1.9) }},
 	{"a live viewer is kept out", WrongGate, func(s *script) { s.viewed(http.StatusForbidden, 10, 2) }},
+	{"it is told that its edge gave no answer", FalseRejects, func(s *script) { s.viewed(http.StatusForbidden, 10, 2); s.Knocks[0].Undecided = true }},
+	{"it gets a status that the gate does not have", WrongGate, func(s *script) { s.viewed(http.StatusServiceUnavailable, 10, 2) }},
 	{"a viewer is kept out beside room", WrongGate, func(s *script) { s.viewed(http.StatusForbidden, 10) }},
 	{"a viewer is called wrong", WrongGate, func(s *script) { s.viewed(http.StatusBadRequest, 10) }},
 	{"a viewer overbooks", Overbooked, func(s *script) { s.viewed(http.StatusNoContent, 41, 3); s.Knocks = nil }},

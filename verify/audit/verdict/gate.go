@@ -113,7 +113,7 @@ func (j *judge) checkKnock(k history.Knock, viewings []viewing) {
 	}
 	passed, why := k.Status == http.StatusNoContent, ""
 	switch {
-	case k.Status == 0 || k.Status == http.StatusServiceUnavailable:
+	case k.Status == 0 || k.Status == http.StatusForbidden && k.Undecided:
 		if j.settled(call) {
 			j.violate(FalseRejects, "a viewer had no answer in settled time: %v", k)
 		}
