@@ -13,6 +13,9 @@ func Read(fd uintptr, b []byte) (int, error) {
 	return call(syscall.SYS_READ, fd, unsafe.Pointer(unsafe.SliceData(b)), len(b))
 }
 
+// receive reads what a socket has, however little.
+func receive(fd uintptr, b []byte) (int, error) { return Read(fd, b) }
+
 // Write is write(2), in the manner of Read.
 func Write(fd uintptr, b []byte) (int, error) {
 	return call(syscall.SYS_WRITE, fd, unsafe.Pointer(unsafe.SliceData(b)), len(b))
