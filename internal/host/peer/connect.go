@@ -105,7 +105,7 @@ func (t *Transport) welcome(raw net.Conn, v *visitor, config *tls.Config) error 
 	}
 	v.proved()
 	r := roleMain
-	if c.isLane {
+	if c.isLane() {
 		r = roleLaneIn
 	}
 	t.linkFor(id, r).adopt(c)
@@ -168,10 +168,13 @@ func (t *Transport) handshake(raw net.Conn, v *visitor, config *tls.Config, slic
 	tune(quiet, deadAfter)
 	paced.slicer, paced.visitor = nil, nil
 	if slices.Contains(config.NextProtos, asLane) {
-		paced.spool = socket.NewSpool(quiet)
 		_ = quiet.Control(func(fd uintptr) { resendSoon(int(fd)) })
 	}
-	return &conn{tls: secure, socket: quiet, spool: paced.spool, isLane: slices.Contains(paced.offered, asLane), dialled: dialled, in: newInbox(secure)}, nil
+	// One end of a lane is written within a step of its node. The other is read within one, and TLS may write as it reads.
+	if slices.Contains(config.NextProtos, asLane) || slices.Contains(paced.offered, asLane) {
+		paced.spool = socket.NewSpool(quiet)
+	}
+	return &conn{tls: secure, socket: quiet, spool: paced.spool, dialled: dialled, in: newInbox(secure)}, nil
 }
 
 // tune sets the options that only make failures quicker to see, so it reports no error.

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"net"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -169,13 +170,8 @@ func TestWhatHasReachedABackupsKernelComesBeforeASeal(t *testing.T) {
 	for n := 1; n <= count; n++ {
 		edge.Send(1, shipment(n, 1000))
 	}
-	lane := edge.link(1).lanes.out.Load()
-	await(t, "the kernel had all", func() bool {
-		state := sending
-		_ = lane.conns[0].socket.Control(func(fd uintptr) { state = sendStateOf(int(fd)) })
-		return !lane.busy() && lane.conns[0].spool.Empty() && state == allSent
-	})
-	_ = lane.conns[0].socket.Conn.(*net.TCPConn).SetLinger(0)
+	await(t, "the kernel had all", func() bool { return sentAll(edge) })
+	_ = edge.link(1).lanes.out.Load().conns[0].socket.Conn.(*net.TCPConn).SetLinger(0)
 	edge.Close()
 	await(t, "a receipt could not be written", func() bool {
 		backup.Send(0, &wire.Receipt{})
@@ -238,4 +234,53 @@ func TestShipmentsLeaveAnOldLaneOnceTheirBackupConnectsAnew(t *testing.T) {
 	reach(t, successor, 0, edge)
 	edge.Send(1, shipment(1, 10))
 	expectShipments(t, successor, 1, 1)
+}
+
+// TLS answers a record that was damaged on its way with an alert, from within the read. A sweep reads within a step of the node.
+func TestASweepNeverWaitsForAnEdgeThatReadsNothing(t *testing.T) {
+	_, edge, backup := edgeAndBackup(t, plan.GrowthFeatures)
+	openLane(t, edge, backup)
+	lane, in := edge.link(1).lanes.out.Load().conns[0], backup.linkFor(0, roleLaneIn).conns[0]
+	if lane.socket.Unwatch(); runtime.GOOS != "linux" {
+		t.Skip("only Linux stops reading a connection that is no longer watched")
+	}
+	edge.link(1).lanes.out.Load().forget(lane) // An edge that hangs reaps nothing either.
+	defer lane.close()
+	await(t, "the edge's window was closed", func() bool {
+		for range 1000 {
+			backup.Send(0, &wire.Receipt{})
+		}
+		state := sending
+		_ = in.socket.Control(func(fd uintptr) { state = sendStateOf(int(fd)) })
+		return state == windowClosed && backup.Traffic().Dropped[wire.ClassBackup] > 0
+	})
+	const applicationData = 23
+	must(lane.spool.Write(append([]byte{applicationData, 3, 3, 0, 32}, make([]byte, 32)...)))
+	await(t, "the damaged lane was closed", func() bool { return backup.linkFor(0, roleLaneIn).connections() == 0 })
+}
+
+func TestAQuestionWaitsOnlyForItsOwnEdgesLane(t *testing.T) {
+	c, edge, backup := heldUpBackup(t)
+	edge.Send(1, shipment(1, 10))
+	await(t, "the kernel had it", func() bool { return sentAll(edge) })
+
+	other := c.start(2, c.plan, listen())
+	reach(t, other, 1, backup)
+	await(t, "another edge had a lane", func() bool {
+		other.link(1).wayToShip()
+		return backup.incoming.has(2)
+	})
+	other.Send(1, &wire.Fetch{})
+	for asked := false; !asked; {
+		a := next(t, backup.arrivals)
+		if _, asked = a.message.(*wire.Fetch); a.from != 2 {
+			t.Fatalf("another edge's %T came first", a.message)
+		}
+	}
+}
+
+func sentAll(edge *testNode) bool {
+	lane, state := edge.link(1).lanes.out.Load(), sending
+	_ = lane.conns[0].socket.Control(func(fd uintptr) { state = sendStateOf(int(fd)) })
+	return !lane.busy() && lane.conns[0].spool.Empty() && state == allSent
 }

@@ -121,10 +121,8 @@ func (in *incoming) sweep(to Receiver, bytes int, toEnd bool) {
 	now, hushed := time.Now(), false
 	in.sweptAt = now
 	in.lanes = slices.DeleteFunc(in.lanes, func(lane *inLane) bool {
-		lane.conn.socket.Allow(bytes, toEnd)
-		heard, err := lane.link.readFrom(lane.conn, to)
-		if !errors.Is(err, socket.ErrDrained) {
-			go lane.link.end(lane.conn, err)
+		heard, open := lane.read(to, bytes, toEnd)
+		if !open {
 			return true
 		}
 		busy := now.Sub(lane.heardAt) < hushGap
@@ -140,6 +138,29 @@ func (in *incoming) sweep(to Receiver, bytes int, toEnd bool) {
 	if hushed {
 		in.alarm.Set(sweepEvery)
 	}
+}
+
+// drain hands on all that one node's lanes have. Another's may have megabytes of a refill, for which no step can wait.
+func (in *incoming) drain(to Receiver, peer unit.NodeID) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.lanes = slices.DeleteFunc(in.lanes, func(lane *inLane) bool {
+		if lane.link.peer != peer {
+			return false
+		}
+		_, open := lane.read(to, math.MaxInt, false)
+		return !open
+	})
+}
+
+// read hands on about so many bytes at most. It ends a lane that has no more to give.
+func (lane *inLane) read(to Receiver, bytes int, toEnd bool) (heard, open bool) {
+	lane.conn.socket.Allow(bytes, toEnd)
+	heard, err := lane.link.readFrom(lane.conn, to)
+	if open = errors.Is(err, socket.ErrDrained); !open {
+		go lane.link.end(lane.conn, err)
+	}
+	return heard, open
 }
 
 // sweepWhenDue sweeps when a lane or the alarm rings.
@@ -184,7 +205,7 @@ func (in *incoming) has(peer unit.NodeID) bool {
 // deliverAfterLanes is deliver, with a node's shipments ahead of what it asks about them.
 func (t *Transport) deliverAfterLanes(from unit.NodeID, batch []wire.Message) {
 	if slices.ContainsFunc(batch, asksOfCopy) && t.incoming.has(from) {
-		t.haveSwept(t.SweepAll)
+		t.haveSwept(func(to Receiver) { t.incoming.drain(to, from) })
 	}
 	t.deliver(from, batch)
 }
