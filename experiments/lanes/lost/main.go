@@ -17,6 +17,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -32,7 +33,8 @@ var (
 	binary  = flag.String("binary", "headroom", "the program to try")
 	rate    = flag.Int("rate", 2000, "reserves a second")
 	trials  = flag.Int("trials", 5, "so many disks are lost")
-	backups = flag.String("backups", "running", "running; paused, from 200 ms before the loss until the edge is back; or killed with it")
+	backups = flag.String("backups", "running", "what befalls the backups: a list of the names in faults.go")
+	images  = flag.String("images", "/dev/shm", "the folder for the backups' own file systems, where a fault needs them")
 )
 
 const topology = `max_ttl: 1h
@@ -62,8 +64,14 @@ func check(err error) {
 
 func main() {
 	flag.Parse()
-	for range *trials {
-		trial()
+	for name := range strings.SplitSeq(*backups, ",") {
+		f, known := faults[name]
+		if !known {
+			panic("there is no fault " + name)
+		}
+		for range *trials {
+			fmt.Printf("%s: %s\n", name, trial(f))
+		}
 	}
 }
 
@@ -73,11 +81,25 @@ type cluster struct {
 	nodes map[string]*exec.Cmd
 }
 
+func (c cluster) folder(name string) string { return filepath.Join(c.dir, "c", "nodes", name) }
+
 func (c cluster) start(name, space string) {
-	cmd := exec.Command("nsenter", "--net=/run/netns/"+space, *binary, "edge", "--dir", filepath.Join(c.dir, "c", "nodes", name))
+	cmd := exec.Command("nsenter", "--net=/run/netns/"+space, *binary, "edge", "--dir", c.folder(name))
 	cmd.Env = append(os.Environ(), "HEADROOM_RUN_DIR="+filepath.Join("/dev/shm", filepath.Base(c.dir), name))
+	log := must(os.OpenFile(filepath.Join(c.dir, name+".log"), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600))
+	defer log.Close()
+	cmd.Stderr = log
 	check(cmd.Start())
 	c.nodes[name] = cmd
+}
+
+// showTrouble prints the panics and data races that the nodes have logged.
+func (c cluster) showTrouble() {
+	for name := range c.nodes {
+		if log := string(must(os.ReadFile(filepath.Join(c.dir, name+".log")))); strings.Contains(log, "DATA RACE") || strings.Contains(log, "panic") {
+			fmt.Println(log)
+		}
+	}
 }
 
 func (c cluster) signal(s syscall.Signal, names ...string) {
@@ -86,18 +108,23 @@ func (c cluster) signal(s syscall.Signal, names ...string) {
 	}
 }
 
-func trial() {
+func trial(f fault) string {
 	c := cluster{must(os.MkdirTemp("", "lost")), map[string]*exec.Cmd{}}
 	marks := filepath.Join("/dev/shm", filepath.Base(c.dir))
 	defer func() {
 		for _, cmd := range c.nodes {
 			_, _ = cmd.Process.Kill(), cmd.Wait()
 		}
+		c.removeDisks()
+		c.showTrouble()
 		_, _ = os.RemoveAll(c.dir), os.RemoveAll(marks)
 	}()
 	check(os.WriteFile(c.dir+"/t.yaml", []byte(topology), 0o600))
 	if said, err := exec.Command(*binary, "init", "--topology", c.dir+"/t.yaml", "--dir", c.dir+"/c").CombinedOutput(); err != nil {
 		panic(string(said))
+	}
+	if f.ownDisks {
+		c.giveDisks()
 	}
 	c.start("a", "lanes-edge")
 	for _, name := range []string{"b", "c", "s1", "s2", "s3"} {
@@ -114,14 +141,10 @@ func trial() {
 	admitted := make(chan map[string]time.Time)
 	go func() { admitted <- admit(load, edge) }()
 	time.Sleep(time.Second + rand.N(500*time.Millisecond))
-	if *backups == "paused" {
-		c.signal(syscall.SIGSTOP, "b", "c")
-		time.Sleep(200 * time.Millisecond)
-	}
+	f.before.do(c)
 	lostAt := time.Now()
-	if c.signal(syscall.SIGKILL, "a"); *backups == "killed" {
-		c.signal(syscall.SIGKILL, "b", "c")
-	}
+	c.signal(syscall.SIGKILL, "a")
+	f.with.do(c)
 	setLine(0)
 	stop()
 	missing := <-admitted
@@ -133,15 +156,9 @@ func trial() {
 		check(os.RemoveAll(gone))
 	}
 	setLine(unix.IFF_UP)
+	mendLine()
 	c.start("a", "lanes-edge")
-	if *backups == "killed" {
-		for _, name := range []string{"b", "c"} {
-			_ = c.nodes[name].Wait()
-			c.start(name, "lanes-backup")
-		}
-	}
-	time.Sleep(500 * time.Millisecond)
-	c.signal(syscall.SIGCONT, "b", "c")
+	f.after.do(c)
 	await(func() error { return reserve(edge, "again") })
 	for r, err := range edge.List(context.Background()) {
 		if !errors.Is(err, client.ErrIncomplete) { // Every list ends so after a break.
@@ -153,7 +170,7 @@ func trial() {
 	for _, at := range missing {
 		ages = append(ages, lostAt.Sub(at))
 	}
-	fmt.Printf("lost %d of %d admits, the oldest by %.1f ms\n", len(missing), count, slices.Max(ages).Seconds()*1e3)
+	return fmt.Sprintf("lost %d of %d admits, the oldest by %.1f ms", len(missing), count, slices.Max(ages).Seconds()*1e3)
 }
 
 func reserve(edge *client.Client, id string) error {
