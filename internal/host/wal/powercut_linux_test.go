@@ -2,11 +2,14 @@ package wal
 
 import (
 	"bytes"
+	"errors"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -59,7 +62,30 @@ func (d loopDisk) cutPower() {
 	}
 }
 
+// ranApart runs a test in a process with mounts of its own, unless this is that process. Otherwise any new mount namespace on the
+// machine would copy the test's mount, and keep the stopped file system alive for the next mount of its image to find.
+func ranApart(t *testing.T) bool {
+	const apart = "HEADROOM_TEST_APART"
+	if os.Getenv(apart) != "" {
+		return false
+	}
+	test := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$", fmt.Sprint("-cuts=", *powerCuts))
+	test.Env, test.SysProcAttr = append(os.Environ(), apart+"=1"), &syscall.SysProcAttr{Unshareflags: unix.CLONE_NEWNS}
+	switch out, err := test.CombinedOutput(); {
+	case errors.Is(err, syscall.EPERM):
+		t.Skip("this needs root and a mount namespace")
+	case err != nil:
+		t.Errorf("%v:\n%s", err, out)
+	case bytes.Contains(out, []byte("--- SKIP")):
+		t.Skipf("%s", out)
+	}
+	return true
+}
+
 func TestRealPowerCutsLoseNoFrameThatWasReported(t *testing.T) {
+	if ranApart(t) {
+		return
+	}
 	for seed, kind := range []string{"ext4", "xfs"} {
 		t.Run(kind, func(t *testing.T) {
 			d, random, c := mountLoopDisk(t, kind), rand.New(rand.NewPCG(uint64(seed), 6)), new(crowd)
