@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -23,6 +24,7 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
 	"headroom/internal/core/plan"
+	"headroom/internal/host/nodedir"
 )
 
 // fleet is edges and steward machines that are started by hand, each with a program of its own.
@@ -317,13 +319,14 @@ func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
 	f.refuses("written by another version of headroom", base, "token", "revoke", "by-the-base")
 	laptop.refuses("release", base, "apply", writeFile(t, f.topology), "--yes")
 	laptop.refuses("release", base, "token", "revoke", "by-the-base")
-	f.expectNoWayBack(base, "a later release of headroom wrote it")
+	f.expectNoWayBack(base, syscall.SIGTERM)
 	f.roll(binary, f.machines[0], f.edges[0])
 	expectConfined()
 	f.awaitRenewals(sessions)
 
 	unload()
 	load.Wait()
+	f.expectNoWayBack(base, syscall.SIGKILL)
 	f.expectHeld(sessions)
 	if !f.viewers.filled.Load() {
 		t.Error("the tight link was never full")
@@ -333,20 +336,38 @@ func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
 	}
 }
 
-// expectNoWayBack has an older program refuse an edge's folder, and then starts the edge again.
-func (f *fleet) expectNoWayBack(older, says string) {
+// expectNoWayBack has an older program refuse an edge's folder without touching its logs, and then starts the edge again.
+func (f *fleet) expectNoWayBack(older string, end syscall.Signal) {
 	f.t.Helper()
 	h := f.edges[0]
 	h.turns.Add(1)
-	f.stop(h)
+	_ = h.process.stop(end)
+	before := f.logsOf(h)
 	f.start(older, h)
 	if h.process.exit() == nil {
 		f.t.Error("the older program ran after the upgrade was finished")
 	}
-	check(f.t, logHas(h.process.log, says))
+	if !maps.Equal(f.logsOf(h), before) {
+		f.t.Errorf("the older program changed the logs of an edge that was %v", end)
+	}
+	check(f.t, logHas(h.process.log, "written by another version of headroom"))
 	f.start(binary, h)
 	f.awaitServing(h)
 	h.turns.Add(1)
+}
+
+// logsOf returns the files of a node's logs by their paths.
+func (f *fleet) logsOf(h *host) map[string]string {
+	files := map[string]string{}
+	check(f.t, filepath.WalkDir(nodedir.LogDir(h.dir), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		files[path] = string(content)
+		return err
+	}))
+	return files
 }
 
 // copyForOperator returns the fleet as another operator has it, whose copy of the plan stays as it is now.

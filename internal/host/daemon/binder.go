@@ -24,6 +24,8 @@ type binder struct {
 	saved   func()        // It tells the node that this has been done.
 	settled bool
 	failing bool
+
+	wantsJournal bool
 }
 
 func (e effects) Bind() { signal(e.binder.asked) }
@@ -50,8 +52,13 @@ func (b *binder) update(stamp func(wal.Run) error) {
 	if b.settled || len(b.asked) > 0 {
 		err = b.data.Bind()
 	}
-	b.data.SetConverted(b.plan().PredatesBase())
+	p := b.plan()
+	b.wantsJournal = b.wantsJournal || p.Allows(plan.GrowthFeatures)
+	b.data.SetConverted(p.PredatesBase() || b.wantsJournal)
 	err = errors.Join(err, stamp(b.store.EdgeRun()))
+	if b.wantsJournal && b.data.StopsEarlierReleases() { // They would take logs that are behind their journal for damaged, or shorter.
+		b.store.UseJournal()
+	}
 	if err != nil && !b.failing {
 		b.log.Warn("cannot bind the data folder to this machine, so the next start may take it for a copy", "error", err)
 	}

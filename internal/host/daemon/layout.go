@@ -9,8 +9,7 @@ import (
 )
 
 func layoutOf(p *plan.Plan, self unit.NodeID) wal.Layout {
-	layout := wal.Layout{CopySize: p.CopySize(), Journal: p.Allows(plan.GrowthFeatures)}
-	layout.TrustsSync = p.Nodes[self].SyncsOnce()
+	layout := wal.Layout{CopySize: p.CopySize(), TrustsSync: p.Nodes[self].SyncsOnce()}
 	for owner := range p.Nodes {
 		if slices.Contains(p.Nodes[owner].Backups, self) {
 			layout.Owners = append(layout.Owners, unit.NodeID(owner))

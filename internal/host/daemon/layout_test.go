@@ -26,16 +26,12 @@ func TestTheLayoutOfADiskFollowsThePlan(t *testing.T) {
 	}
 }
 
-func TestTheJournalWaitsForTheUpgradeAndOneSyncForBothWords(t *testing.T) {
-	p := &plan.Plan{Features: plan.BaseFeatures, Nodes: []plan.Node{
+func TestOneSyncTakesBothWords(t *testing.T) {
+	p := &plan.Plan{Nodes: []plan.Node{
 		{TrustDisk: plan.TrustAlways}, {TrustSync: true}, {TrustDisk: plan.TrustAlways, TrustSync: true},
 	}}
-	if layoutOf(p, 0).Journal {
-		t.Error("a node that may go back to the last release has a journal")
-	}
-	p.Features = plan.GrowthFeatures
 	for self, want := range []bool{false, false, true} {
-		if got := layoutOf(p, unit.NodeID(self)); !got.Journal || got.TrustsSync != want {
+		if got := layoutOf(p, unit.NodeID(self)); got.TrustsSync != want {
 			t.Errorf("node %d has %+v", self, got)
 		}
 	}

@@ -36,8 +36,8 @@ type stamp struct {
 	Stopped bool         `json:"stopped,omitempty"` // The node has stopped cleanly, and may since have been given to another user.
 }
 
-// convertedFormat is a stamp's while its node runs with a plan that states a feature version below the lowest. The layout is
-// the same. It keeps the releases which would go by that version out of the folder, and spares later starts the wait for the cluster.
+// convertedFormat is a stamp's once its node cannot go back: its plan states a feature version below the lowest, or its logs may have
+// a journal. The layout is the same. It stops earlier releases before they touch a log, and spares later starts the wait for the cluster.
 const convertedFormat = format + 1
 
 // unmarshalStamp lets load take convertedFormat too.
@@ -54,6 +54,9 @@ func (d *Data) Converted() bool { return d.converted }
 
 // SetConverted takes effect with the next stamp.
 func (d *Data) SetConverted(converted bool) { d.converted = converted }
+
+// StopsEarlierReleases reports whether the stamp that the folder has now is of convertedFormat.
+func (d *Data) StopsEarlierReleases() bool { return d.stamp.Format == convertedFormat }
 
 // fileIdentity leaves out the device number, which may change at a reboot. The birth time
 // tells apart files that were given the same inode; it is zero where the file system has none.

@@ -65,8 +65,9 @@ func (s *Store) Commit() {
 	}
 }
 
-// useJournal has each log go over to the journal, once there is one.
-func (s *Store) useJournal() {
+// UseJournal has each log go over to the journal once there is one, until Close. The caller then owes Commit and Config.Committed.
+// It must first see to it that no earlier release opens the folder, since those know no journal.
+func (s *Store) UseJournal() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if c := s.committer; !s.closed {

@@ -327,7 +327,8 @@ func (c *crowd) open(t *testing.T, fs fileSystem, dir string) {
 		}
 		c.given[id], c.saved[id] = given[:n], n
 	}
-	c.SetLayout(Layout{Journal: true, Owners: []unit.NodeID{7, 8}, CopySize: 64 << 20})
+	c.SetLayout(Layout{Owners: []unit.NodeID{7, 8}, CopySize: 64 << 20})
+	c.UseJournal()
 }
 
 func (c *crowd) give(id disk.LogID, f disk.Frame) {

@@ -16,10 +16,6 @@ type Layout struct {
 	Owners   []unit.NodeID // The node is to keep copies for these. Any other copy is a former one, and keeps no spares.
 	CopySize int
 
-	// Journal lets the logs share one, from now until Close. The caller then owes Commit and Config.Committed. Earlier releases
-	// know no journal, so it is for a node that cannot go back to one.
-	Journal bool
-
 	// TrustsSync leaves out the journal's second sync, which is there for a drive that drops the first. See plan.Node.TrustSync.
 	TrustsSync bool
 }
@@ -31,9 +27,6 @@ func (s *Store) SetLayout(l Layout) {
 	s.shared.mu.Unlock()
 	s.shared.tell(nil)
 	s.committer.journal.trustsSync.Store(l.TrustsSync)
-	if l.Journal {
-		s.useJournal()
-	}
 }
 
 // A copy's room holds at least so many of its segments, since a trim frees only whole ones.
