@@ -116,11 +116,11 @@ func (d *debts) unpaid() []string {
 }
 
 // note takes the result of paying what was due to a file.
-func (d *debts) note(path string, err error) {
+func (d *debts) note(path string, left []span, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	f := d.files[path]
-	if f.failure = err; err == nil {
+	if f.due, f.failure = left, err; err == nil {
 		f.due = nil
 	}
 	if len(f.due)+len(f.fresh) == 0 {
@@ -139,10 +139,11 @@ func (j *journal) checkpointBy(together int) error {
 	j.checkpointing.Lock()
 	defer j.checkpointing.Unlock()
 	j.appending.Lock()
-	begun := j.ring.now()
+	begun, proven := j.ring.now(), j.ring.proven
 	j.debts.close()
 	j.appending.Unlock()
 
+	raiseTally(j.fs, j.dir, proven)
 	unpaid := j.pay(together)
 
 	j.appending.Lock()
@@ -191,7 +192,8 @@ func (j *journal) pay(together int) (unpaid []string) {
 	paying.SetLimit(together)
 	for _, path := range j.debts.paths() {
 		paying.Go(func() error {
-			j.debts.note(path, unlessMissing(j.debts.to(path).pay(j.fs, filepath.Join(j.dir, path))))
+			left, err := j.debts.to(path).pay(j.fs, filepath.Join(j.dir, path))
+			j.debts.note(path, left, unlessMissing(err))
 			return nil
 		})
 	}
@@ -199,40 +201,48 @@ func (j *journal) pay(together int) (unpaid []string) {
 	return j.debts.unpaid()
 }
 
-// pay does it all twice for a log that asks for that, so that neither one lost write nor one dropped sync loses anything.
-func (d debt) pay(fsys fileSystem, path string) error {
+// pay returns what the file has not taken. That is only the stretches that failed, so a bad block leaves the journal little to keep.
+// It does each twice for a log that asks for that, so that neither one lost write nor one dropped sync loses anything.
+func (d debt) pay(fsys fileSystem, path string) (left []span, failure error) {
 	if len(d.due) == 0 {
-		return nil
+		return nil, nil
 	}
 	f, err := fsys.Open(path)
 	if err != nil {
-		return err
+		return d.due, err
 	}
-	if err = saveInSteps(f, d.due); err == nil && d.twice {
-		err = saveInSteps(f, d.due)
-	}
-	return errors.Join(err, f.Close())
-}
-
-// saveInSteps syncs after each lazySyncBytes, since a commit may have to wait for a sync of the same disk.
-func saveInSteps(f file, spans []span) error {
-	unsynced := 0
-	for i, s := range spans {
-		for len(s.data) > 0 {
-			part := s.cut(s.offset, s.offset+lazySyncBytes-unsynced)
-			s, unsynced = s.cut(part.end(), s.end()), unsynced+len(part.data)
-			var err error
-			if unsynced == lazySyncBytes || len(s.data) == 0 && i == len(spans)-1 {
-				err, unsynced = f.Save(part, span{}), 0
-			} else {
-				err = f.Put(part)
-			}
-			if err != nil {
-				return err
-			}
+	defer f.Close() // What counts is synced.
+	for _, stretch := range stretchesOf(d.due) {
+		if err = saveAll(f, stretch); err == nil && d.twice {
+			err = saveAll(f, stretch)
+		}
+		if err != nil {
+			left, failure = append(left, stretch...), err
 		}
 	}
-	return nil
+	return left, failure
+}
+
+// stretchesOf sorts writes by the lazySyncBytes of their file that they lie in, and keeps their order within each.
+// Each stretch has a sync of its own, since a commit may have to wait for a sync of the same disk.
+func stretchesOf(spans []span) (stretches [][]span) {
+	for _, s := range spans {
+		for i := s.offset / lazySyncBytes; i*lazySyncBytes < s.end(); i++ {
+			stretches = append(stretches, make([][]span, max(i+1-len(stretches), 0))...)
+			stretches[i] = append(stretches[i], s.cut(i*lazySyncBytes, (i+1)*lazySyncBytes))
+		}
+	}
+	return slices.DeleteFunc(stretches, func(stretch []span) bool { return stretch == nil })
+}
+
+func saveAll(f file, spans []span) error {
+	last := len(spans) - 1
+	for _, s := range spans[:last] {
+		if err := f.Put(s); err != nil {
+			return err
+		}
+	}
+	return f.Save(spans[last], span{})
 }
 
 // refusal says why a file is to get no more writes for now. Its writer then prefers another segment.

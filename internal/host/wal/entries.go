@@ -29,7 +29,7 @@ func (w *writer) enterRest() error {
 		return w.rewindOn(err)
 	}
 	if w.mirrored && w.receipt != nil && w.refusal(w.receiptPath) == nil {
-		w.enter(w.receiptPath, span{data: receiptOf(w.slot[:0], w.tip)}, false)
+		w.enter(w.receiptPath, span{data: receiptOf(w.slot[:0], w.tip.seq)}, false)
 	}
 	return nil
 }
@@ -79,5 +79,5 @@ func (w *writer) findReceipt() {
 	if !w.lacksReceipt() {
 		return
 	}
-	w.receipt, w.receiptFailure = openReceipt(w.pool.fs, w.pool.dir)
+	w.receipt, w.receiptFailure = openReceipt(w.pool.fs, w.receiptPath)
 }

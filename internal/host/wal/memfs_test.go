@@ -36,6 +36,7 @@ type inode struct {
 	cache, disk []byte
 	dirty       map[int]bool // by sector
 	refuses     bool         // Every write fails.
+	badBlock    int          // Unless it is zero, every write that touches the block at this offset fails.
 
 	entries, durable map[string]*inode // nil in a file
 	changes          []func(map[string]*inode)
@@ -204,7 +205,7 @@ func (n *inode) Close() error { return nil }
 func (n *inode) Put(s span) error {
 	b, at := s.data, s.offset
 	return n.fs.do("write", func(failing bool) error {
-		if n.refuses {
+		if n.refuses || n.badBlock > 0 && at < n.badBlock+blockSize && s.end() > n.badBlock {
 			return syscall.EIO
 		}
 		if n.fs.onPut != nil {

@@ -46,7 +46,7 @@ func readRing(fsys fileSystem, dir string, blocks int) (*replay, error) {
 		return nil, err
 	}
 	tries, newest, err := scanRing(content, blocks)
-	if err != nil || newest == nil {
+	if err != nil || newest == nil || !readTally(fsys, dir).admits(newest.serial) {
 		return &replay{harmed: allLogs}, err
 	}
 	r := followBack(tries, newest)
@@ -132,6 +132,7 @@ func (r *replay) resume(fsys fileSystem, dir string, blocks int) (*ring, error) 
 	}
 	sound := r.last.sound()
 	g := &ring{file: f, blocks: blocks, tried: r.last.serial + restartGap, last: link{serial: r.last.serial, blocks: len(sound)}}
+	g.proven = r.last.previous.serial
 	for _, b := range sound {
 		for _, rec := range recordsOf(b) {
 			g.last.logs |= rec.log()

@@ -5,6 +5,10 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
+
+	"headroom/internal/core/disk"
 )
 
 // The journal is one file of two lanes, each a ring of blocks. A commit takes the same whole blocks of both lanes, so it
@@ -43,18 +47,35 @@ const (
 // serial names one try at a commit.
 type serial uint64
 
-// logSet has a bit for each of some logs. Two logs may share one.
+// logSet has a bit for each of some logs. Only two replicas may share one, or two copies, so that losing a commit which had
+// one sync costs no log that asks for two.
 type logSet uint64
 
-const allLogs = ^logSet(0)
+const (
+	allLogs = ^logSet(0)
+
+	loneBits    = 3 // The edge, the plan and the hosting log have one each.
+	replicaBits = 16
+	copyBits    = 64 - loneBits - replicaBits
+)
 
 // logOf returns the set of a log's folder, which is given by its name.
 func logOf(name string) logSet {
-	var sum uint
-	for i := range len(name) {
-		sum = sum*31 + uint(name[i])
+	kind, number, _ := strings.Cut(name, "-")
+	n, _ := strconv.ParseUint(number, 10, 32)
+	switch kind {
+	case kindNames[disk.Edge]:
+		return 1 << 0
+	case kindNames[disk.Plan]:
+		return 1 << 1
+	case kindNames[disk.Hosting]:
+		return 1 << 2
+	case kindNames[disk.Replica]:
+		return 1 << (loneBits + n%replicaBits)
+	case kindNames[disk.Backup]:
+		return 1 << (loneBits + replicaBits + 2*n%copyBits)
 	}
-	return 1 << (sum % 61)
+	return 1 << (loneBits + replicaBits + (2*n+1)%copyBits)
 }
 
 // link is what a commit says of the one before it, so that a start knows what it lacks if that one is lost.
@@ -157,9 +178,10 @@ type ring struct {
 
 	tried  serial
 	last   link
-	next   int   // The next try goes here.
-	synced int   // The last commit ends here.
-	kept   point // The last commit says that nothing before this is needed.
+	proven serial // A start finds this commit or a later one, even if the last is dropped. Zero means none.
+	next   int    // The next try goes here.
+	synced int    // The last commit ends here.
+	kept   point  // The last commit says that nothing before this is needed.
 }
 
 // point is a moment between two commits.
@@ -199,6 +221,7 @@ func (r *ring) write(blocks []byte, at int, logs logSet, oldest point, apart boo
 	if err := save(r.inLane(0, blocks, at), r.inLane(1, blocks, at)); err != nil {
 		return err
 	}
+	r.proven = r.last.serial
 	r.last, r.synced, r.kept = link{r.tried, logs, len(blocks) / blockSize}, r.next, oldest
 	return nil
 }
@@ -211,8 +234,11 @@ func createRing(fs fileSystem, dir string, blocks int, rest func()) (*ring, erro
 	if err := makeDir(fs, filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	r := &ring{blocks: blocks}
-	var err error
+	first, err := createTally(fs, dir)
+	if err != nil {
+		return nil, err
+	}
+	r := &ring{blocks: blocks, tried: first}
 	r.file, err = createWhole(fs, path, func(f file) error {
 		r.file = f
 		if err := fillWithZeros(f, 0, lanes*blocks*blockSize, rest); err != nil {
