@@ -22,7 +22,7 @@ One bad block used to harm one log. In a shared journal it would harm all that h
 
 A checkpoint is a new place for a drive to lose a write, and that would take seconds of frames at once. So it writes and syncs a trusted log's bytes twice. A power cut may ruin the block that a checkpoint is writing, so the journal has all of that block, as PostgreSQL's has a whole page.
 
-A commit with only one sync can still be dropped whole. The next commit names the logs that it wrote to, in 64 bits, and only those are set aside as damaged. That can be three logs where it was one.
+A commit with only one sync can still be dropped whole. The next commit names the logs that it wrote to, in 64 bits, and only those are set aside as damaged. That can be three logs where it was one: copies, and an edge's that is not trusted. It is less than a lost disk takes. Without `trust_sync` it is never a steward's, the plan's or a trusted edge's, [now that they share no bit with a copy](bugs/the-journal-harmed-more-than-a-log.md).
 
 A file that refuses its writes must not fill the journal and stop the other logs. Its bytes are committed again at each checkpoint, reads see them, and its log moves to another segment.
 

@@ -143,6 +143,7 @@ A story is listed once, under the subject of its title.
 
 ## Disks, starts and stops
 
+- [0.8.0 damaged the logs of a folder that it then refused](an-older-release-damaged-what-it-refused.md)
 - [A backup with a failed disk ran out of memory](failed-disk-runs-out-of-memory.md)
 - [A boot mark that could not be opened was given up for good](mark-is-never-opened-again.md)
 - [A close that was cut short fenced the quota](close-cut-short.md)
@@ -196,6 +197,7 @@ A story is listed once, under the subject of its title.
 - [The sound part of a corrupt log or copy was given up](the-sound-part-of-a-corrupt-log-was-given-up.md)
 - [Trust that had been withdrawn still counted as a proof](withdrawn-trust-is-believed.md)
 - [What a failing disk still costs](what-a-failing-disk-still-costs.md)
+- [The journal harmed more than a log did](the-journal-harmed-more-than-a-log.md)
 
 ## Backups and their copies
 
