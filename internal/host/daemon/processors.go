@@ -3,6 +3,8 @@ package daemon
 import (
 	"os"
 	"runtime"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -25,7 +27,10 @@ type processors struct {
 
 	lookedAt, busyAt unit.Mono
 	usedThen         time.Duration
-	one              bool
+	one              atomic.Bool
+
+	changing sync.WaitGroup
+	turn     sync.Mutex
 }
 
 // newProcessors takes GOMAXPROCS, or else Go's default, for the most.
@@ -33,6 +38,7 @@ func newProcessors(now unit.Mono) *processors {
 	most := runtime.GOMAXPROCS(0)
 	return &processors{lookedAt: now, busyAt: now, used: processTime, useAll: func(all bool) {
 		switch {
+		case !all && runtime.GOMAXPROCS(0) == 1: // To set it all the same would make the way back stop the world.
 		case !all:
 			runtime.GOMAXPROCS(1)
 		case os.Getenv("GOMAXPROCS") == "":
@@ -60,8 +66,14 @@ func (p *processors) review(now unit.Mono) {
 		p.busyAt = now
 	}
 	p.lookedAt, p.usedThen = now, used
-	if calm := now.Sub(p.busyAt) >= calmAfter; calm != p.one {
-		p.one = calm
-		p.useAll(!calm)
+	if calm := now.Sub(p.busyAt) >= calmAfter; p.one.Swap(calm) != calm {
+		p.changing.Go(p.change)
 	}
+}
+
+// change must be no part of a step, since Go makes it wait until any collection has ended.
+func (p *processors) change() {
+	p.turn.Lock()
+	defer p.turn.Unlock()
+	p.useAll(!p.one.Load())
 }
