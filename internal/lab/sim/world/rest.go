@@ -45,7 +45,7 @@ func (m *Machine) catchUp() {
 
 // auditRest follows a routine step with a full one, which must do nothing and want no earlier step.
 func (m *Machine) auditRest(wake unit.Mono) {
-	if !m.auditsRest() {
+	if m.sprung() || wake <= m.Clock.Read().Mono { // A step that has ended the rest must still not leave work until the next.
 		return
 	}
 	m.world.RestsAudited++
