@@ -12,7 +12,7 @@ var escrowBugs = []bug{
 		"commitlog/commitlog.go", "LastFree() unit.Position {", "LastFree() unit.Position {\nif BUG { return 0 }"},
 	{"reclaim before the horizon", check.EarlyReclaim, byChaos,
 		"ledger/ledger.go", "stopwatch time.Duration) time.Duration {", "stopwatch time.Duration) time.Duration {\nif BUG { return d.Horizon.Sub(now) - Allowance }"},
-	{"entries are dated without the pauses", check.FastStopwatch, byChaos,
+	{"entries are dated without the pauses", check.FastStopwatch, "TestAMemberThatWasPausedLeadsWithARightStopwatch",
 		"replica/host.go", "nodeTime() unit.Mono {", "nodeTime() unit.Mono {\nif BUG { return h.now };"},
 	{"no horizon check", check.Overdrawn, byChaos,
 		"edge/quota/share.go", "case expires > s.Horizon():", "case !BUG && expires > s.Horizon():"},

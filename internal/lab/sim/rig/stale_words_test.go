@@ -66,3 +66,20 @@ func TestTestimonyAloneKeepsAStewardThatWasPutBackFromLeading(t *testing.T) {
 		s.expectNoRoom()
 	})
 }
+
+func TestAMemberThatWasPausedLeadsWithARightStopwatch(t *testing.T) {
+	forgetful(t, 3, func(s *stage) {
+		leader, _, _ := s.Leader(plan.Arbiter)
+		for _, id := range s.Plan().Hosts() {
+			if id != leader {
+				s.Machines[id].Pause()
+				s.Run(10 * time.Second)
+				s.Machines[id].Resume()
+				s.Run(time.Second)
+			}
+		}
+		s.bookMost()
+		s.Machines[leader].Kill()
+		s.obtain(5*time.Second, "another member grants", rival, s.request("out", (capacity-most)/2, time.Hour))
+	})
+}
