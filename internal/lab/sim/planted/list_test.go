@@ -44,7 +44,7 @@ var recoveryBugs = []bug{
 		"edge/start/disk.go", "case own.Trusted && trusted:", "case BUG || own.Trusted && trusted:"},
 	{"no disk is trusted", check.NeedlessBreak, byChaos,
 		"edge/start/disk.go", "case !d.stayedUnder", "case BUG, !d.stayedUnder"},
-	{"a copy of a trusted disk is trusted", check.UnbackedQuota, byChaos,
+	{"a copy of a trusted disk is trusted", check.UnbackedQuota, "TestACopyOfATrustedDiskSpendsNothingOfItsOriginals",
 		"edge/start/disk.go", "!d.stayedUnder(own):", "!BUG && !d.stayedUnder(own):"},
 	{"the mark is no evidence", check.UnbackedQuota, "TestASnapshotThatNobodyHeardPastIsNotBelieved",
 		"edge/runner.go", "r.state.Witnessed = quota.RecallWitnesses(", "if BUG && r.disk.Log == trail.Contradicts { r.disk.Log = trail.Unmarked }\nr.state.Witnessed = quota.RecallWitnesses("},

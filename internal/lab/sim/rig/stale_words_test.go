@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 )
 
@@ -81,5 +82,18 @@ func TestAMemberThatWasPausedLeadsWithARightStopwatch(t *testing.T) {
 		s.bookMost()
 		s.Machines[leader].Kill()
 		s.obtain(5*time.Second, "another member grants", rival, s.request("out", (capacity-most)/2, time.Hour))
+	})
+}
+
+func TestACopyOfATrustedDiskSpendsNothingOfItsOriginals(t *testing.T) {
+	evening(t, plan.TrustAlways, func(s *stage) {
+		edge := s.outsider()
+		heal, original := s.stock(edge, 40), s.Machines[edge]
+		original.Unplugged = true
+		heal()
+		s.Replace(edge).Disk.Restore(original.Disk.Image())
+		s.Start(edge)
+		s.expectVerdict(edge, view.Broke)
+		s.viewers(edge, 40)
 	})
 }
