@@ -104,18 +104,35 @@ With `lease: 3s` and `short_ttl: 3s`, in the usual minute, it did harm: 566 fals
 So an edge held a number that a leader's crash then lost, and it voided a sound steward. Chaos found that in its first 80 seeds. A raise and a lowering are now two operations, like a grant and a return.
 
 **"An ended epoch leaves the edge nothing."** That held while only the last deadline ended one. The audit's first run found a film that was refused its renewal in the round trip after a cut had healed. An edge that could hear but not send would have refused all of them.
-If a standing shows only that the short deadline has passed, the edge now goes on as if it had not heard, until its check-in is answered. The steward holds all that it can spend either way. This rule is argued and not modelled, though chaos holds such an edge to its charges.
+If a standing shows only that the short deadline has passed, the edge now goes on as if it had not heard, until its check-in is answered. The steward holds all that it can spend either way. The model has that rule as `REJOINS`.
 
 **"A move can wait a round trip for its allowance."** We ran the edge's own tests with `short_ttl` forced on, and eight of the 367 that ran in the time failed. Six take a first rejection as final, or retry with no time passing. In one, a long reservation for which others had given way was overtaken by a short one, which took the room.
-A pass of the mover now moves nothing behind a reservation whose allowance is on its way. In the last, a log passed its 10 MiB part of a larger disk by 301 bytes. We did not find out why. Without `short_ttl` that log stays 245 KiB below its part.
+A pass of the mover now moves nothing behind a reservation whose allowance is on its way. In the last, a log passed its 10 MiB part of a larger disk by 301 bytes. That had [nothing to do with `short_ttl`](#a-second-reading).
 
 **"Ask only when the allowance is below the quota."** A quarter of the raises came while it was not. Letting those wait for the next ask for quota saved 0.0% to 0.3% of the messages, and needed one more total, so we took it out.
 
 **"Remember a large request for longer."** With 20 s, two films of a fifth of a link left a margin of two more, and a dark edge's detour did not shrink at all.
 
+## A second reading
+
+A model tester tried to break this, and overbooked nothing. It found these.
+
+**Steady films were rejected at every first try.** A margin was at most 3% of what the edge's long use leaves, two seconds after a request. Once an edge's films took 60% of a 2 Gbps link, that was less than one film of 25 Mbps.
+So of 16 films that came 4 s apart, all 16 were rejected, on a link that is not thin and with the quota in hand. Without `short_ttl` none was. The scenarios hid it, since their edges have long requests many times a second.
+That broke promise 5, which outranks the aim of 95% for a dark edge's room. A margin now has room for the largest long request of the last five minutes, up to 3% of the capacity, or 20% of a link that the edge has to itself.
+The price is that others can miss that 95% by about one film, where fewer than 25 more would fit. Room for two films would also admit a pair that comes within one refill, and would double that price.
+
+**An edge that had heard of its short deadline was worse off than one that had not.** It stopped renewing its films in two cases. A crash lost the account, since the boot mark took it for one that had never checked in.
+And if its check-in was taken but not answered, a second short deadline looked like the end of everything. Both now follow the one rule that it goes on as if it had not heard.
+The model had no step for that hearing, and its long horizon was too near for any renewal after a short deadline. With both added it holds, with two stewards too. Taking the new short horizon early, or moving quota meanwhile, overbooks.
+
+**The log that passed its part** did so by up to 132 KiB without `short_ttl` too, in 6 of 20 runs that began with a smaller batch. The first rejection of a long request had only shifted the frames.
+A compaction noticed that its events had filled their room only in the frame after, and each frame brought another batch of 266 KiB. It now ends in the same frame, and the closest of 60 such runs stayed 309 KiB below.
+
 ## What stays
 
 - A refounding's fence does not shrink, since nobody knows what it holds.
+- An edge that cannot measure its downtime keeps its dead sessions for what they had left. If others have taken that room, its films are not renewed until those end or are released.
 - The allowance is held until the last deadline, even if the films end sooner.
 - An edge that goes dark within 3 s of a long request can keep a larger margin. On its own link that is up to 20%, for 20 s.
 - With class limits, the edges in touch keep up to 4% of a link ready for important classes. That comes off the 95% too.

@@ -15,7 +15,9 @@
 #define LINES 1
 #endif
 #define SHORT 2 /* short_ttl + lease. With LOWERING, an operator makes it 1. */
+#ifndef LONG
 #define LONG 3 /* max_ttl + lease */
+#endif
 #define IDS 2
 #ifndef MOST
 #define MOST 2 /* No grant raises an account above this. */
@@ -39,7 +41,8 @@ typedef Line {
 
 	Charge believed; /* by the edge */
 	bool known; /* The edge's plan has the line. */
-	bool inEpoch /* The edge has heard of the present one. */
+	bool inEpoch; /* The edge has heard of the present one. */
+	bool rejoins /* It has heard that a short deadline has ended its own, and spends that until a check-in is answered. */
 }
 
 typedef Reservation {
@@ -56,7 +59,7 @@ byte term = SHORT;
 bool broke, refounded;
 
 bool overbooked, revived;
-mtype = { FREED_EARLY, FENCE_SHRINKS, TAKEN_BACK, KEPT, CUT_OFF_LONG }; /* to be reached */
+mtype = { FREED_EARLY, FENCE_SHRINKS, TAKEN_BACK, KEPT, CUT_OFF_LONG, RENEWS_REJOINING, LAPSES_TWICE }; /* to be reached */
 
 byte s, n, ttl; /* These hold nothing between steps. */
 hidden byte l, i, amount, fitting, wasLeft, wasCounted;
@@ -137,7 +140,8 @@ inline lapse() {
 		:: stewards ->
 			amount = line.account.quota; shrink(line.account);
 			reach(FREED_EARLY, line.account.quota < amount && traffic > 0);
-			line.lapsed = true;
+			reach(LAPSES_TWICE, line.rejoins && useAfter(0) > 0);
+			line.lapsed = true; line.account.allowance = WHOLE;
 #ifndef NO_EPOCH_END
 			line.inEpoch = false
 #endif
@@ -173,7 +177,9 @@ inline grant(inGroup) {
 			(!isLong || excused || longUse <= line.believed.allowance))
 	}
 	if
-	:: fitting -> reach(CUT_OFF_LONG, lines[0].lapsed && wasLeft == 0)
+	:: fitting ->
+		reach(CUT_OFF_LONG, lines[0].lapsed && wasLeft == 0);
+		reach(RENEWS_REJOINING, lines[0].rejoins && !lines[0].lapsed && it.left > wasLeft && wasLeft > 0)
 	:: !fitting && wasLeft == 0 -> forget(n)
 	:: else -> it.left = wasLeft; it.counted = wasCounted
 	fi
@@ -231,7 +237,7 @@ inline renew(isHeard) {
 #endif
 			if
 			:: isHeard ->
-				amount = line.believed.soon; copy(line.believed, line.account); line.known = true; line.inEpoch = true;
+				amount = line.believed.soon; copy(line.believed, line.account); line.known = true; line.inEpoch = true; line.rejoins = false;
 #ifdef NO_NEW_HORIZON
 				line.believed.soon = max(line.believed.soon, amount)
 #endif
@@ -242,7 +248,21 @@ inline renew(isHeard) {
 	}
 }
 
+/* A standing tells the edge that its epoch has ended. It keeps its totals and its horizons. */
+inline hearLapse() {
+	eachLine {
+		line.rejoins = line.rejoins || stewards && line.known && !line.inEpoch && !line.foreign && !line.blank;
+#ifdef NO_OLD_HORIZONS
+		line.believed.soon = (stewards && line.rejoins -> line.account.soon : line.believed.soon)
+#endif
+	}
+}
+
+#ifdef NO_QUIET_REJOIN
+#define open(k) (lines[k].exists && lines[k].known && (lines[k].inEpoch || lines[k].rejoins) && lines[k].account.last > 0)
+#else
 #define open(k) (lines[k].exists && lines[k].known && lines[k].inEpoch && lines[k].account.last > 0)
+#endif
 #ifdef LIMIT
 #define mayGain(k) (open(k) && lines[1].known == lines[1].exists)
 #else
@@ -278,7 +298,7 @@ inline hearGain() {
 inline breakTo(restored) {
 	broke = true;
 	eachID { reservations[i].listed = reservations[i].listed && (restored >> i) & 1; reservations[i].counted = false }
-	eachLine { void(line.believed); line.inEpoch = false; line.foreign = line.exists }
+	eachLine { void(line.believed); line.inEpoch = false; line.rejoins = false; line.foreign = line.exists }
 }
 
 /* The operator has stopped all traffic but what the edge lists. */
@@ -321,7 +341,7 @@ inline refound() {
 		if
 		:: stewards ->
 			line.charged = line.account.quota + line.fence.quota;
-			void(line.account); line.blank = true; line.lapsed = false; line.inEpoch = false; line.ordered = false;
+			void(line.account); line.blank = true; line.lapsed = false; line.inEpoch = false; line.rejoins = false; line.ordered = false;
 			line.fence.quota = WHOLE; line.fence.soon = SHORT; line.fence.last = LONG;
 #ifdef NO_WHOLE_UNKNOWN
 			line.fence.allowance = 0
@@ -367,6 +387,11 @@ inline check() {
 #else
 #define mayLower false
 #endif
+#ifdef REJOINS
+#define mayRejoin true
+#else
+#define mayRejoin false
+#endif
 #ifdef GROUPS
 #define mayGroup true
 #else
@@ -401,6 +426,7 @@ end:
 		STEP(byID && it.listed, grant(it.grouped))
 		STEP(byID && it.listed && ttl == 0, forget(n))
 
+		STEP(bySteward && mayRejoin, hearLapse())
 		STEP(bySteward, renew(false))
 		STEP(bySteward, renew(true))
 		STEP(byLine && mayGain(n) && lines[n].account.quota < MOST, lines[n].account.quota++; hearGain())

@@ -112,7 +112,7 @@ func (q *Accounts) AskAllowance(s *Share, more unit.Kbps) *call.Answer {
 // NoteAdmit takes the news that a reservation has some rate on a share, and has raised the long use by so much.
 func (q *Accounts) NoteAdmit(s *Share, rate, moreLong unit.Kbps) {
 	if s.long != nil {
-		s.long.margin.note(q.clock.Mono(), rate, moreLong)
+		s.long.margin.note(q.clock.Mono(), rate, moreLong, s.widestFilm())
 		q.Touch(s)
 	}
 }
@@ -188,11 +188,11 @@ func (q *Accounts) moveSoon(a *account, to unit.Time) {
 	a.soon.at = max(a.soon.at, to)
 }
 
-// keepsAllowance reports whether a standing shows only that the short deadline has ended the account's epoch. The steward then still holds
-// all that the edge could spend had it not heard, so the edge need not stop for the round trip of its check-in.
+// keepsAllowance reports whether a standing shows only that short deadlines have ended the account's epoch. The steward then still holds
+// all that the edge could spend had it not heard, so the edge need not stop until a check-in is answered. The account is open if it has taken one.
 func (q *Accounts) keepsAllowance(a *account, m *wire.Standing) bool {
-	shrank := a.checkedIn && !m.Open && m.Horizon < a.horizon && a.soon.at != 0 && q.clock.Trusted() && q.clock.Earliest() > a.soon.at
-	return (shrank || a.rejoins) && m.Epoch == a.epoch+1 && m.Mark.Run == q.head().Run && !m.Forfeited
+	due := a.rejoins || a.checkedIn && a.soon.at != 0 && q.clock.Trusted() && q.clock.Earliest() > a.soon.at
+	return due && m.Epoch > a.epoch && (m.Open || m.Horizon < a.horizon) && m.Mark.Run == q.head().Run && !m.Forfeited
 }
 
 // keptUntil is the time before which the steward has freed none of the account's quota.

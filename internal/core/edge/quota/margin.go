@@ -11,14 +11,15 @@ import (
 // for hours if the edge goes dark. Safety rests on none of this. journal/a-short-horizon.md has the measurements behind the figures.
 type margin struct {
 	largest        window // It has the highest rate of any reservation.
+	film           window // It has the highest rate that has raised the long use, up to widestFilm.
 	lately, risen  window // These have the highest rise in long use, and the sum of the rises.
 	burst, refused window // These have the sums of what is happening now.
 	trimmedAt      unit.Mono
 }
 
 const (
-	// A margin is at most so much of what the edge's long use leaves of a link, unless the requests of the last moments need more.
-	// While nothing is asked for, all edges' margins together are so much of the link.
+	// A margin is at most so much of what the edge's long use leaves of a link, unless one film or the requests of the last moments need more.
+	// While nothing is asked for, each edge has an equal share of so much of the link, or room for two usual requests.
 	marginShare = 3 * plan.Percent
 	// On a link that the edge has to itself, a margin stands in the way of nobody but its own next incarnation.
 	soleMarginShare = 20 * plan.Percent
@@ -69,9 +70,20 @@ func (w *window) read(now unit.Mono, span time.Duration, falls *unit.Mono) unit.
 	return most
 }
 
-func (m *margin) note(now unit.Mono, rate, moreLong unit.Kbps) {
+// widestFilm is the largest long request for which a share stays ready. Steady demand for larger ones is rejected at each first try.
+func (s *Share) widestFilm() unit.Kbps {
+	if s.sharers == 1 {
+		return soleMarginShare.Of(s.Of.Capacity)
+	}
+	return marginShare.Of(s.Of.Capacity)
+}
+
+func (m *margin) note(now unit.Mono, rate, moreLong, widestFilm unit.Kbps) {
 	m.largest.raise(now, sizeSpan, rate)
 	if moreLong > 0 {
+		if rate <= widestFilm {
+			m.film.raise(now, sizeSpan, rate)
+		}
 		m.lately.raise(now, lateSpan, moreLong)
 		m.risen.add(now, lateSpan, moreLong)
 		m.burst.add(now, burstSpan, moreLong)
@@ -97,7 +109,7 @@ func (m *margin) band(now unit.Mono, left, capacity unit.Kbps, sharers int) (b m
 	if sharers == 1 {
 		b.high = max(b.high, min(4*lately+risen, soleMarginShare.Of(capacity)))
 	}
-	b.least = max(b.high/3, min(2*largest, ready), min(4*lately, burst), burst/burstParts, refused)
+	b.least = max(b.high/3, m.film.read(now, sizeSpan, &falls), min(2*largest, ready), min(4*lately, burst), burst/burstParts, refused)
 	b.high = max(b.high, b.least+min(lately, burst), 2*refused)
 	b.low = max((b.least+b.high)/2, ready)
 	b.most = b.high + max(bound, b.high)/3

@@ -118,8 +118,9 @@ func (q *Accounts) markedEpoch(a *account) markedEpoch {
 	return markedEpoch{Group: a.Group, Run: q.head().Run, Epoch: a.epoch}
 }
 
+// markedAccount has the next process of an edge that rejoins go on as if it had not heard of its short deadline.
 func (q *Accounts) markedAccount(a *account) markedAccount {
-	return markedAccount{Of: q.markedEpoch(a), CheckedIn: a.checkedIn, Horizon: a.horizon, Leader: a.Leader, Lease: a.lease.until, Soon: a.soon.at}
+	return markedAccount{Of: q.markedEpoch(a), CheckedIn: a.checkedIn || a.rejoins, Horizon: a.horizon, Leader: a.Leader, Lease: a.lease.until, Soon: a.soon.at}
 }
 
 func (q *Accounts) markedPage(a *account, p sharePage) *markedPage {

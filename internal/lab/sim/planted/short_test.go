@@ -15,6 +15,8 @@ var shortBugs = []bug{
 		"ledger/short.go", "wire.AllowanceOf(of.Lasting(t.Link))\n", "wire.AllowanceOf(of.Lasting(t.Link))\nif BUG { f.Totals[i].Long = wire.AllowanceOf(0) }\n"},
 	{"an edge declares the slack that its short deadline has freed", check.Unbalanced, "TestAnEdgePastItsShortHorizonDeclaresNoSlackToARefoundedSteward",
 		"edge/quota/allowance.go", "if a.soon.at == 0 {\n\t\treturn a.horizon", "if BUG || a.soon.at == 0 {\n\t\treturn a.horizon"},
+	{"an edge that hears of its short deadline puts its short horizon off", check.UnbackedQuota, "TestAnEdgeThatOnlyHearsItsStewardGoesOnRenewingItsFilms",
+		"edge/quota/checkin.go", "a.rejoins, a.checkedIn, a.lease = true, false, lease{}\n", "a.rejoins, a.checkedIn, a.lease = true, false, lease{}\nif BUG { a.soon.at = q.clock.Now().Add(q.plan.Lease) }\n"},
 	{"a short deadline frees nothing", check.Leaked, byChaos,
 		"steward/short.go", "if !a.Open || !a.Shrinks()", "if BUG || !a.Open || !a.Shrinks()"},
 }
