@@ -131,11 +131,12 @@ func TestReleasesLeaveACompactionTheSpaceThatItNeeds(t *testing.T) {
 }
 
 // The backups pace a compaction's own frames, and nothing paces the callers.
+// The renewals that lead decide where in a frame a compaction's events fill their room.
 func TestALogKeepsToItsPartUnderLargeBatches(t *testing.T) {
 	const size, part = 32 << 20, 10 << 20
-	for _, batch := range []int{250, 500, 1000} {
+	for _, load := range []struct{ batch, lead int }{{250, 0}, {500, 0}, {1000, 0}, {1000, 300}} {
 		for _, cut := range []bool{false, true} {
-			t.Run(fmt.Sprintf("batches of %d, cut off %t", batch, cut), func(t *testing.T) {
+			t.Run(fmt.Sprintf("batches of %d after %d, cut off %t", load.batch, load.lead, cut), func(t *testing.T) {
 				c := startCluster(t, network{edges: 3}, 256<<20, 1)
 				fitted := c.watchDisk(&disk.Space{Spare: size, Claimed: size - part})
 				var renewals []call.Request
@@ -145,7 +146,10 @@ func TestALogKeepsToItsPartUnderLargeBatches(t *testing.T) {
 					}
 				}
 				c.cutOff[0] = cut
-				for some := range slices.Chunk(slices.Repeat(renewals, 80), batch) {
+				if load.lead > 0 {
+					c.askAll(0, renewals[:load.lead]...)
+				}
+				for some := range slices.Chunk(slices.Repeat(renewals, 80), load.batch) {
 					if slices.ContainsFunc(c.askAll(0, some...), func(a call.Answer) bool { return a.Outcome != call.OK }) {
 						t.Fatal("a renewal is refused")
 					}

@@ -182,16 +182,13 @@ func (l *Frames) restateSlice(room int) (done bool) {
 		}
 		s.phase = restatingEvents
 	}
-	if before := l.Log.Pending(); l.eventsCut() {
-		if !l.cutEvents() {
-			return false
-		}
-	} else {
+	if before := l.Log.Pending(); !l.eventsCut() {
 		s.events = l.Records.RestateEvents(s.events, l.eventSlice(room))
 		s.eventBytes += l.Log.Pending() - before
-		if s.events > l.Records.History.First {
-			return false
-		}
+	}
+	// The slice that fills the events' room is the last, since one more frame may bring a caller's large batch.
+	if s.events > l.Records.History.First && !(l.eventsCut() && l.cutEvents()) {
+		return false
 	}
 	s.phase, s.hurried, s.remainder = resting, false, nil
 	return true
