@@ -122,8 +122,12 @@ func TestALiveIDIsRenewedBeforeItWaits(t *testing.T) {
 
 func TestAReleaseEndsAWaitWhichThenTakesNothing(t *testing.T) {
 	c := newCluster(t, network{})
+	sent := c.Time()
 	if answers := c.askAll(0, wish(1, "bare", 600*mbps), switchOff(1)); answers[0].Outcome != call.Overtaken {
 		t.Errorf("the answers are %+v", answers)
+	}
+	if took := c.Time().Sub(sent); took >= 4*tick {
+		t.Errorf("it has waited %v, which is enough for its quota to come", took)
 	}
 	c.Run(2 * time.Second)
 	c.uses(0, 0, 0, 0)

@@ -97,6 +97,9 @@ func (h *Holding) frees(s *quota.Share) unit.Kbps {
 func (h *Holding) More(s *quota.Share, was *Holding) unit.Kbps {
 	switch {
 	case h.Group.Exists():
+		if *h == *was { // This spares a renewal three searches of its group for each share.
+			return 0
+		}
 	case was.Route == nil:
 		return h.Rate
 	case was.Route == h.Route && !was.Group.Exists():
