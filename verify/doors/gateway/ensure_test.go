@@ -53,7 +53,7 @@ func TestTheGoClientEnsuresAndSaysWhatStands(t *testing.T) {
 	t.Parallel()
 	edge := rig.StartCluster(t, network).Client("e1")
 	wish := func(sequence uint64, kbps uint32) *v1.EnsureRequest {
-		return &v1.EnsureRequest{Id: "box", Sequence: sequence, Path: "iptv", Kbps: kbps, Ttl: durationpb.New(time.Minute)}
+		return &v1.EnsureRequest{Id: "box", Sequence: sequence, Path: "iptv", Kbps: kbps, Group: fmt.Sprint("channel-", sequence), Ttl: durationpb.New(time.Minute)}
 	}
 	rig.Eventually(t, func() error { _, err := edge.Ensure(t.Context(), wish(1, 10)); return err })
 	_, err := edge.Ensure(t.Context(), wish(2, 10_000)) // The edge has to fetch quota, and decides a change only once.
