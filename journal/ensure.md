@@ -113,3 +113,20 @@ If no stopwatch has measured the gap, an id whose expiry has passed gives `unava
 | Renew it as if it were live, since it would be admitted in either history | We built this. It keeps every hard promise, but a listing has already left the id out, no event tells of its return, and its bill runs through the blackout. Of 600 chaos seeds with boxes, 12 failed as `revived`. |
 | End it and admit its successor, as just after an expiry | If it is the wall clocks that are wrong, that ends it early, and a shorter `ttl` shortens it. |
 | **Let the caller do so in an atomic batch** | The box needs a rule for it. The edge refused even this, since it screened the `Ensure` before the `Release` was tried. |
+
+### What a renewal costs
+
+A profile showed three tenths of a renewal in a group going to find that it adds nothing, with three searches of the group for each share. A holding that takes its own place now adds nothing without them.
+300 chaos seeds, with the searches kept as an assertion, found no exception. These are the µs of a call in four runs of `BenchmarkRenew`, eight benchmarks at once on a 32-core virtual machine.
+
+| Live | `Extend`, before | After | `Ensure`, before | After |
+| --- | --- | --- | --- | --- |
+| 15,000 in groups | 3.2 to 4.3 | 2.8 to 3.3 | 3.5 to 4.8 | 2.9 to 3.5 |
+| 1.5 million in groups | 3.4 to 3.7 | 2.7 to 3.6 | 3.3 to 4.0 | 2.9 to 3.7 |
+| 15,000 in none, which this does not touch | 2.0 to 2.7 | 1.8 to 2.3 | 2.0 to 2.9 | 2.0 to 2.8 |
+
+So the aim is still missed, by about 5% in groups and up to 20% without. An `Ensure` runs all of an `Extend`, after a hash of its terms and another look at its entry, and its record is 9 bytes longer.
+
+### Seeing the tests fail
+
+Twenty-three bugs were put into the edge, the server, the Go client and the gate, and five into the Python example. Two went unnoticed: a `Release` that ends no wait, and a Go client that gives no `wait`. Both tests now fail for them.
