@@ -96,7 +96,7 @@ var clockBugs = []bug{
 		"clock/borrow.go", "low := s.origin.Add(-s.margin)", "low := s.origin.Add(-s.margin); if BUG { low = s.origin }"},
 	{"a boot opens no gap", check.UnbackedQuota, byChaos,
 		"clock/gap.go", "if k.ahead <= leastLeap &&", "if BUG && isOpen { k.ahead = 0 }; if k.ahead <= leastLeap &&"},
-	{"small gains do not add up", check.UnbackedQuota, byChaos,
+	{"small gains do not add up", check.UnbackedQuota, "TestClocksThatAreAllSlewedAheadEndNothingEarly",
 		"clock/gap.go", "k.ahead = max(0, k.ahead+by)", "if BUG && by <= maxSlip { return }; k.ahead = max(0, k.ahead+by)"},
 	{"a horizon goes by the calendar alone", check.Outlasts, "TestAnEdgeCountsAHorizonOnItsOwnStopwatch",
 		"edge/quota/horizon.go", "if p := &a.promise;", "if BUG { a.horizon = max(a.horizon, a.promise.until) }; if p := &a.promise;"},

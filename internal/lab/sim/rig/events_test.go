@@ -125,7 +125,9 @@ func TestEventsThatABackupHasOutlastTheDisk(t *testing.T) {
 		})
 		e.viewers(e.id, 2)
 		e.expectEvents(e.id, before, 4, 1)
-		e.expectOutcome(e.id, call.Request{Op: call.ListEvents, After: inTail}, call.OutOfRange)
+		if a := e.ask(e.id, call.Request{Op: call.ListEvents, After: inTail}); a.Outcome != call.OutOfRange {
+			e.failf(check.BadEvents, "a cursor from the lost tail gets %+v", a)
+		}
 	})
 }
 
