@@ -53,13 +53,18 @@ func (c *Clock) Behind() (_ time.Duration, measured bool) {
 	return max(0, latest.Sub(c.origin)) + MaxLead, true
 }
 
+// DownLongerThan reports whether the battery clock shows that more than some time has passed since the log was last written.
+func (c *Clock) DownLongerThan(limit time.Duration) bool {
+	d := &c.count.downtime
+	return d.byBattery != span{} && (d.byBattery.origin+unit.Time(c.mono)).Sub(d.from) > limit
+}
+
 // Reckon gives the time to a node that no peer has answered since its boot: the log's, and what the battery clock has counted
 // since. The clock then goes on like one that was cut off all along. It does so only for a downtime within some limit,
 // and takes its last agreement to be that old.
 func (c *Clock) Reckon(limit time.Duration) {
-	d := &c.count.downtime
-	s := d.byBattery
-	if c.adopted || c.Disputed() || s == (span{}) || (s.origin+unit.Time(c.mono)).Sub(d.from) > limit || !c.plausible(s.origin) {
+	s := c.count.downtime.byBattery
+	if c.adopted || c.Disputed() || s == (span{}) || c.DownLongerThan(limit) || !c.plausible(s.origin) {
 		return
 	}
 	c.origin, c.adopted, c.borrowed = s.origin, true, true

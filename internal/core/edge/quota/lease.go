@@ -49,7 +49,9 @@ func (q *Accounts) KeepAccounts(parts record.Accounts, of unit.RunID) {
 }
 
 // Unmeasured reports whether the run has kept quota that it cannot spend for want of that measure.
-func (q *Accounts) Unmeasured() bool { return q.kept.parts != nil && q.unchecked() != nil }
+func (q *Accounts) Unmeasured() bool {
+	return q.kept.parts != nil && q.unchecked() != nil && !q.clock.DownLongerThan(q.plan.Lease)
+}
 
 // takeUpKept brings every deadline forward by as much as the edge's time may be behind the one that they were stated in.
 func (q *Accounts) takeUpKept() {

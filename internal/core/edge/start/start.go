@@ -33,7 +33,7 @@ import (
 
 const (
 	// A log that nothing contradicts waits for the backups and the other stewards until witnessWait after the start.
-	// The backups can be asked only with a number, so they get leastWait at least.
+	// The backups can be sealed only with a number, so they get leastWait at least.
 	witnessWait = 2 * time.Second
 	leastWait   = time.Second
 	// maxUnsaved bounds the frames of a chosen log that wait for the disk.
@@ -120,6 +120,7 @@ func New(c Config) *Machine {
 	m.witnesses = witnesses{waitUntil: c.Clock.Mono().Add(witnessWait), self: c.Self, env: c.Env, own: own, marked: c.Disk.Last.Mark, seen: max(m.out.From.Number, c.Disk.Last.Mark.Number)}
 	m.SetPlan(c.Plan)
 	m.out.AloneAt = m.waitUntil
+	m.asksEarly, m.early = m.keepsAccounts(), map[unit.NodeID]unit.Mark{}
 	if own.Lineage.Alone() > 0 {
 		m.aloneFrom = own.TakenAt
 	}

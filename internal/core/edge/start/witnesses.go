@@ -2,6 +2,7 @@ package start
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"headroom/internal/core/backup"
@@ -60,6 +61,11 @@ type witnesses struct {
 	home     *steward       // It is nil for an edge that has never had a link.
 	marked   unit.Mark      // A run got this far on this machine, in this boot.
 	seen     unit.RunNumber // This is the highest that is known to have been given.
+
+	// The backups of a disk that may go on alone are asked before the run has a number, since that may never come.
+	asksEarly bool
+	early     map[unit.NodeID]unit.Mark
+	earlyAt   unit.Mono
 
 	// These come with the run's number.
 	register  *wire.Register
@@ -126,8 +132,37 @@ func (w *witnesses) hear(now unit.Mono, from unit.NodeID, message wire.Message, 
 	default:
 		if w.search != nil {
 			w.search.Receive(now, from, m)
+		} else if said, ok := m.(*wire.Sealed); ok && slices.Contains(w.unheardBackups(), from) {
+			w.early[from] = said.Heard
 		}
 	}
+}
+
+// unheardBackups lists those that are to be asked early. Where backups must prove their word, only home has the key for that.
+func (w *witnesses) unheardBackups() []unit.NodeID {
+	if !w.asksEarly || w.search != nil || w.plan.WantsProof() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(w.plan.Nodes[w.self].Backups), func(n unit.NodeID) bool {
+		_, heard := w.early[n]
+		return heard
+	})
+}
+
+// askEarly sends a seal with no number, which shuts no run out, and returns when to send it again.
+func (w *witnesses) askEarly() unit.Mono {
+	const period = witnessWait / 8
+	unheard := w.unheardBackups()
+	if len(unheard) == 0 {
+		return unit.Never
+	}
+	if w.now >= w.earlyAt {
+		w.earlyAt = w.now.Add(period)
+		for _, n := range unheard {
+			w.env.Send(n, &wire.Seal{})
+		}
+	}
+	return w.earlyAt
 }
 
 func (w *witnesses) hearStanding(from unit.NodeID, m *wire.Standing, run unit.RunID) {
@@ -165,7 +200,7 @@ func (w *witnesses) takeNumber(at unit.NodeID, run unit.RunID) {
 
 // ask sends the questions that are due, and returns when there is more to do.
 func (w *witnesses) ask(run unit.RunID) unit.Mono {
-	wake := unit.Never
+	wake := w.askEarly()
 	for _, s := range w.stewards {
 		switch {
 		case s == w.home && w.register == nil:
@@ -207,7 +242,7 @@ func (w *witnesses) heard() (marks []unit.Mark) {
 			marks = append(marks, Testimony(s.said.Standing))
 		}
 	}
-	return append(marks, w.marked)
+	return append(slices.AppendSeq(marks, maps.Values(w.early)), w.marked)
 }
 
 func (w *witnesses) contradict(log lineage.Lineage) bool {

@@ -1,0 +1,227 @@
+package rig_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
+)
+
+// These stories of going on alone have quiet edges, long blackouts, and faults in the middle of a heal.
+
+// No request calls for a frame, so the lease itself must.
+func TestAnEdgeThatHasLongBeenIdleGoesOnAlone(t *testing.T) {
+	atOutpost(t, plan.TrustAlways, func(c *outpost) {
+		c.Run(3 * aloneLease)
+		c.cutOff()
+		c.reboot(aloneLease / 2)
+		c.expectToDecide()
+		c.expectToRejoin()
+	})
+}
+
+func TestABlackoutThatOutlastsTheLeaseIsNotCalledUnmeasured(t *testing.T) {
+	atOutpost(t, plan.TrustAlways, func(c *outpost) {
+		c.cutOff()
+		c.reboot(2 * aloneLease)
+		c.expectOnlyReleases()
+		if shown := c.Status(c.id); shown.ClockSuspect || !strings.Contains(shown.WhyItAdmitsNothing, "no lease left") {
+			c.fatalf("status shows %v", shown)
+		}
+		c.expectToRejoin()
+	})
+}
+
+// Each reboot comes a little later in the heal than the last.
+func TestPowerFailsAtEveryMomentOfTheHeal(t *testing.T) {
+	for _, crash := range []bool{false, true} {
+		for after := time.Duration(0); after < 2500*time.Millisecond; after = after*5/4 + 5*time.Millisecond {
+			t.Run(after.String(), func(t *testing.T) {
+				atOutpost(t, plan.TrustAlways, func(c *outpost) {
+					heal := c.cutOff()
+					c.reboot(time.Second)
+					admitted := c.small()
+					c.obtain(tick, "it admits", c.id, admitted)
+					heal()
+					c.Run(after)
+					if c.cutOff(); crash {
+						c.m.Kill()
+					} else {
+						c.m.PowerOff()
+					}
+					c.StartOn(c.m)
+					c.Run(aloneWithin)
+					c.expectToDecide()
+					c.obtain(tick, "what it admitted is confirmed", c.id, admitted)
+					c.expectToRejoin()
+				})
+			})
+		}
+	}
+}
+
+func TestPowerFailsAgainAtEveryMomentOfAStart(t *testing.T) {
+	for _, crash := range []bool{false, true} {
+		for _, ms := range []time.Duration{1, 100, 1000, 1995, 2000, 2001, 2002, 2003, 2005, 2010, 2020, 2100} {
+			t.Run(ms.String(), func(t *testing.T) {
+				atOutpost(t, plan.TrustAlways, func(c *outpost) {
+					c.cutOff()
+					c.m.PowerOff()
+					c.StartOn(c.m)
+					if c.Run(ms * time.Millisecond); crash {
+						c.m.Kill()
+					} else {
+						c.m.PowerOff()
+					}
+					c.StartOn(c.m)
+					c.Run(aloneWithin)
+					c.expectToDecide()
+					c.expectToRejoin()
+				})
+			})
+		}
+	}
+}
+
+func TestManyRebootsLengthenNoLease(t *testing.T) {
+	atOutpost(t, plan.TrustAlways, func(c *outpost) {
+		c.cutOff()
+		cut := c.Now()
+		for c.Now()-cut < aloneLease/2 {
+			c.reboot(100 * time.Millisecond)
+			c.expectToDecide()
+		}
+		for c.Now()-cut < aloneLease {
+			c.reboot(100 * time.Millisecond)
+		}
+		c.expectOnlyReleases()
+		c.expectToRejoin()
+	})
+}
+
+func TestEnsureIsDecidedAloneAndOnlyWithinTheLease(t *testing.T) {
+	atOutpost(t, plan.TrustAlways, func(c *outpost) {
+		c.cutOff()
+		c.reboot(time.Second)
+		r := c.small()
+		r.Op, r.Sequence = call.Ensure, 1
+		if a := c.askHere(r); a.Outcome != call.OK {
+			c.fatalf("an Ensure gets %+v", a)
+		}
+		c.Run(aloneLease)
+		for range 2 {
+			if a := c.askHere(r); a.Outcome != call.Rejected || a.Reason != call.CatchingUp {
+				c.fatalf("past the lease, %+v gets %+v", r, a)
+			}
+			r.Sequence++
+		}
+		c.expectToRejoin()
+	})
+}
+
+func TestAnEdgeGoesOnAloneUnderAShortHorizon(t *testing.T) {
+	short := func() *topology.Topology {
+		net := outposts(plan.TrustAlways)()
+		net.ShortTTL = 10 * time.Second
+		return net
+	}
+	scriptOn(t, short, 2, func(s *stage) {
+		c := s.outpost()
+		c.cutOff()
+		c.reboot(time.Second)
+		c.obtain(tick, "a session starts", c.id, c.request("out", unit.Mbps, 5*time.Second))
+		c.obtain(tick, "the film is confirmed", c.id, c.film)
+		c.Run(aloneLease + 15*time.Second)
+		c.expectOnlyReleases()
+		c.expectToRejoin()
+	})
+}
+
+func TestAnEdgeThatIsStoppedWhileItGoesOnAloneLosesNothing(t *testing.T) {
+	atOutpost(t, plan.TrustAlways, func(c *outpost) {
+		c.cutOff()
+		c.reboot(time.Second)
+		admitted := c.small()
+		c.obtain(tick, "it admits", c.id, admitted)
+		c.m.Do(c.Node(c.id).LeaveLogOpen)
+		c.stop(c.id)
+		c.StartOn(c.m)
+		c.Run(100 * time.Millisecond)
+		c.expectToDecide()
+		c.stop(c.id)
+		c.StartOn(c.m)
+		c.Run(2 * aloneWithin)
+		c.expectToWait()
+		c.HealAll()
+		c.obtain(5*time.Second, "what it admitted is confirmed", c.id, admitted)
+		c.expectToRejoin()
+	})
+}
+
+func TestADiskThatIsLostWhileItsEdgeGoesOnAloneLeavesAFence(t *testing.T) {
+	atOutpost(t, plan.TrustAlways, func(c *outpost) {
+		home, _ := c.Plan().Home(c.id)
+		c.sever([]unit.NodeID{c.id}, c.members(home))
+		c.reboot(time.Second)
+		lost := c.small()
+		c.obtain(tick, "it admits", c.id, lost)
+		c.Run(time.Second)
+		c.m.PowerOff()
+		c.m.Disk.Wipe()
+		c.Check.Excuse(c.id)
+		c.HealAll()
+		c.StartOn(c.m)
+		c.within(10*time.Second, "the edge breaks", c.inStage(c.id, view.InDoubt))
+		c.expectOutcome(c.id, call.Request{Op: call.Extend, ID: lost.ID, TTL: time.Second}, call.MaybeLost)
+		c.obtain(2*time.Second, "the film is confirmed", c.id, c.film)
+		if !c.ShowsFence(c.id) {
+			c.fatalf("no fence keeps the room of what was lost")
+		}
+	})
+}
+
+// Its backups are the only nodes in reach that know better, and it has no number to seal them with.
+func TestItsBackupsKeepAnOldDiskFromGoingOnAlone(t *testing.T) {
+	withoutMachines := func() *topology.Topology {
+		net := outposts(plan.TrustAlways)()
+		net.Stewards = nil
+		return net
+	}
+	for name, late := range map[string]time.Duration{"at once": 0, "after its start": 3 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, withoutMachines, 2, func(s *stage) {
+				c := &outpost{stage: s, id: holder, m: s.Machines[holder]}
+				c.Run(3 * time.Second)
+				image, later := c.m.Disk.Image(), c.small()
+				c.obtain(time.Second, "a later film starts", c.id, later)
+				if c.awaitCaughtUp(c.id); late > 0 { // Until they speak, it would spend what the old log shows.
+					c.Run(aloneLease)
+				}
+				c.m.PowerOff()
+				c.m.Disk.RollBack(image)
+				c.Check.Excuse(c.id)
+				backupsAt := c.Now() + late
+				c.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool {
+					switch m.(type) {
+					case *wire.Register, *wire.Standing:
+						return to == c.id
+					case *wire.Sealed:
+						return c.Now() < backupsAt
+					}
+					return false
+				}
+				c.StartOn(c.m)
+				c.Run(late + aloneWithin)
+				c.expectUndecided(c.id, call.Request{Op: call.Get, ID: later.ID})
+				c.Net.Blocked = nil
+				c.obtain(10*time.Second, "the later film is confirmed", c.id, later)
+			})
+		})
+	}
+}
