@@ -118,8 +118,10 @@ func TestUseAndEventsAlwaysAgreeWithTheListing(t *testing.T) {
 					c.applyRandomChange()
 					if p := c.node(0).Plan(); !slices.Equal(p.Classes, classes) {
 						c.Run(time.Second) // One that named no class goes to the new last one, once the edge gets to it.
+						wasLast := func(name string) bool { return len(classes) == 0 || name == classes[len(classes)-1].Name }
 						for _, r := range c.list(0, "") {
-							if i := slices.IndexFunc(before, func(b call.Reservation) bool { return b.ID == r.ID }); i >= 0 {
+							i := slices.IndexFunc(before, func(b call.Reservation) bool { return b.ID == r.ID })
+							if class, _ := p.ClassNamed(r.Class); i >= 0 && class == len(p.Classes)-1 && wasLast(before[i].Class) {
 								before[i].Class = r.Class
 							}
 						}
