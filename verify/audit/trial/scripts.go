@@ -91,7 +91,7 @@ var scripted = []Trial{
 		})
 		s.wait(settle)
 		// An old disk starts where no witness can reach it.
-		s.rollBackCutOff("south-2", false, 2)
+		s.rollBackCutOff("south-2", false)
 		s.wait(pastHorizon)
 	}},
 	{Name: "disks", keeps: true, Needs: []string{verdict.ReadsAfterDiskLoss, verdict.FrozenWindows, verdict.Renewals}, script: func(s *stage) {

@@ -57,7 +57,7 @@ var started = []Trial{
 		s.cutAround("north-1", func() { s.putBack("north-1", false); s.wait(0.5) }) // only the boot mark shows this
 		s.keepFence("north-1")
 		s.wait(settle)
-		s.rollBackCutOff("west-2", true, 0.5) // Its witnesses must answer within two seconds, or it goes on alone.
+		s.rollBackToAStopCutOff("west-2")
 		s.keepFence("west-2")
 		s.wait(settle)
 		s.putBack("region:south", true)
@@ -101,7 +101,7 @@ var started = []Trial{
 		s.cutAround("south-1", func() { s.putBack("south-1", false); s.wait(0.5) })
 		s.cutAround("west-1", func() { s.wait(1.5); s.zeroTail("west-1"); s.wait(0.5) })
 		s.cutAround("north-2", func() { s.putBack("north-2", true); s.wait(0.5) })
-		s.rollBackCutOff("south-3", true, 2)
+		s.rollBackCutOff("south-3", true)
 		s.wait(pastHorizon)
 		s.withoutBackups("west-3", func() { s.putBack("west-3", false); s.wait(0.5) })
 		s.wait(pastHorizon)

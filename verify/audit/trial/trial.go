@@ -270,11 +270,22 @@ func (s *stage) rollBack(edge string) {
 }
 
 // rollBackCutOff starts an old disk where none of those who have heard more can reach it.
-func (s *stage) rollBackCutOff(edge string, reboots bool, seconds float64) {
+func (s *stage) rollBackCutOff(edge string, reboots bool) {
 	s.snapshot(edge)
+	s.startSnapshotCutOff(edge, reboots)
+}
+
+// rollBackToAStopCutOff is that for a trusted disk, which would go on alone with a log that is open.
+func (s *stage) rollBackToAStopCutOff(edge string) {
+	s.stop("stop, snapshot", edge, func() { s.must(s.cluster.snapshot(edge)) })
+	s.wait(settle)
+	s.startSnapshotCutOff(edge, true)
+}
+
+func (s *stage) startSnapshotCutOff(edge string, reboots bool) {
 	s.cutAround(edge, func() {
 		s.spoilAcross("rollback", edge, reboots, func() { s.must(s.cluster.rollBack(edge)) })
-		s.wait(seconds)
+		s.wait(2)
 	})
 }
 

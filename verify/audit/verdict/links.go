@@ -150,7 +150,7 @@ func (j *judge) checkReturn(f history.Fault) {
 // fencedAfter reports whether a look at the link in the next second shows the edge's quota frozen until the same horizon.
 func (j *judge) fencedAfter(seen history.LinkStatus, edge string, horizon time.Duration) bool {
 	return slices.ContainsFunc(j.Links, func(later history.LinkStatus) bool {
-		return later.Link == seen.Link && seen.Sent < later.Sent && later.Sent < seen.Sent+time.Second && later.Frozen[edge] == horizon
+		return later.Link == seen.Link && seen.Sent < later.Sent && later.Sent < seen.Done+time.Second && later.Frozen[edge] == horizon
 	})
 }
 

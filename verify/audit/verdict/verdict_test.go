@@ -309,6 +309,11 @@ var cases = []example{
 	}},
 	{"shown as well just before its fence", right, func(s *script) { s.unfrozen("a"); s.steward(4, 12) }},
 	{"shown as well long before its fence", EarlyReclaim, func(s *script) { s.unfrozen("a"); s.steward(4.2, 12) }},
+	{"shown as well in a look that was slow", right, func(s *script) {
+		s.unfrozen("a")
+		s.Links[len(s.Links)-1].Done += time.Second
+		s.steward(4.2, 12)
+	}},
 	{"shown as well and never fenced", EarlyReclaim, func(s *script) { s.unfrozen("a") }},
 	{"shown without quota before its fence", EarlyReclaim, func(s *script) { s.unfrozen(); s.steward(4, 12) }},
 	{"shown back late", QuotaStuck, func(s *script) { s.fault(history.Crash, "kill", 2, 20); s.steward(14.1, 12) }},
