@@ -37,6 +37,9 @@ func (e *RejectedError) NeverFits() bool {
 }
 
 func (e *RejectedError) Error() string {
+	if e.Link == "" {
+		return fmt.Sprintf("rejected: %s; retry after %s", e.Reason, e.RetryAfter)
+	}
 	where := fmt.Sprintf("link %q", e.Link)
 	if e.Class != "" {
 		where += fmt.Sprintf(", at the limit of class %q", e.Class)

@@ -90,6 +90,15 @@ One was judged `early-reclaim`. Its record shows the quota unchanged, and a poll
 
 **"The new test failure is the new feature's."** A tenant's flood found the disk full for one step. The log's length was that after a trim, and its space was measured before. The accounts' few bytes had only moved the trim into that step.
 
+## A second reading
+
+A model tester found one hole. A start could ask its backups only with a number, which comes from home. So with home away, the 2 s for witnesses left out the very nodes that have heard the most, and a trusted disk that had been put back spent its old quota beside them.
+Such a start now sends them a seal with no number, which shuts no run out and gets the same answer. With steward machines it does not: the key that proves a backup's word is kept at home, and an unproven word would let a stolen edge stop another.
+
+The audit's rollback of a trusted disk in a cut had been shortened from 2 s to half a second, so that the witnesses were back in time. That left the edge a second to reconnect, and a slower one goes on alone with the old log, which the judge rightly calls wrong. The trial has its 2 s again, and goes back to a clean stop, which never goes on alone. The simulator has the stories with an open log.
+
+Power losses and crashes at each moment of a start and of a heal, many reboots in one lease, a long idle spell, `Ensure` and a short horizon broke nothing.
+
 ## What stays
 
 - A reboot by `reboot` closes the log, so that edge still waits for home. A close is what lets its folder move.

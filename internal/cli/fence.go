@@ -32,6 +32,7 @@ const (
   - no caller relies on a higher rate, a later expiry, another group or other links than the edge lists.
 After a mere power loss, all this is so. After a lost disk, any admit, renewal, change or move later than the
 restored log may be missing, and an edge that was cut off may have gone on long after it was last heard.
+A replaced machine with a trusted disk may have admitted even after a reboot, until its lease ended.
 `
 	refoundingStatement = `A fence named "refounding" is for all that the edge ever admitted before a steward was refounded.
 `

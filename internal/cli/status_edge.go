@@ -162,6 +162,12 @@ func printRecovery(w io.Writer, e *v1.GetEdgeResponse) {
 		fmt.Fprintf(w, "Its restored log reaches %s. Before this start it was last heard at about %s.\n", pastMoment(e.RestoredTo), pastMoment(e.LastHeard))
 	}
 	for _, f := range slices.Backward(e.Fences) {
+		if f.LeasedUntil != nil {
+			fmt.Fprintf(w, "The old disk could boot cut off and admit until %s. Before then that command needs --never-again, your word that it will not.\n", moment(f.LeasedUntil))
+			break
+		}
+	}
+	for _, f := range slices.Backward(e.Fences) {
 		if f.ShrinksAt != nil {
 			fmt.Fprintf(w, "Its fence shrinks to what its long reservations could use at %s.\n", moment(f.ShrinksAt))
 			break
@@ -188,7 +194,7 @@ func shareState(s *v1.Share) string {
 	switch {
 	case s.Down:
 		state = "down: admits and extends nothing"
-	case !s.CheckedIn:
+	case !s.CheckedIn && s.Horizon == nil: // An edge that goes on alone has a horizon.
 		state = "catching up: admits nothing"
 	case s.CutOff && s.ShortHorizon != nil && s.ShortHorizon.AsTime().Before(s.Horizon.AsTime()):
 		state = "cut off: admits only from slack, to expire by " + moment(s.ShortHorizon) + ", or within its long allowance by " + moment(s.Horizon)

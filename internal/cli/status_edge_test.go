@@ -18,6 +18,7 @@ func TestAnEdgesStatusSaysWhatToDoIfItAdmitsNothing(t *testing.T) {
 		"It admits nothing on 2 of its 3 paths":                    {FencedPaths: 2, Paths: 3},
 		"Power up or reconnect e1. Otherwise 'headroom attest e0'": {AwaitedBackups: []string{"e1"}},
 		"rejects a new Reserve that has no madeAt":                 {DatesWantedUntil: until},
+		"that command needs --never-again":                         {FencedUntil: until, Fences: []*v1.Fence{{LeasedUntil: until}}},
 		"once it reaches a leader of steward s1":                   {AwaitedHome: "s1"},
 	} {
 		var out strings.Builder
@@ -89,5 +90,14 @@ func TestAnEdgesStatusSaysOnlyWhatIsSo(t *testing.T) {
 				t.Errorf("%s: it says %q:\n%s", name, text, &out)
 			}
 		}
+	}
+}
+
+func TestALinkThatIsSpentAloneIsNotSaidToAdmitNothing(t *testing.T) {
+	if state := shareState(&v1.Share{CutOff: true, Horizon: timestamppb.Now()}); !strings.HasPrefix(state, "cut off: admits only from slack") {
+		t.Errorf("within the lease it is %q", state)
+	}
+	if state := shareState(&v1.Share{CutOff: true}); state != "catching up: admits nothing" {
+		t.Errorf("past the lease it is %q", state)
 	}
 }

@@ -126,20 +126,7 @@ func decide(cmd *cobra.Command, to *target, id string, wait *durationpb.Duration
 
 	reservation, err := call(ctx, edge.Client)
 	if rejected, ok := errors.AsType[*client.RejectedError](err); ok {
-		rejection := &v1.Rejection{Reason: rejected.Reason, Link: rejected.Link, Class: rejected.Class}
-		holders := fmt.Sprintf("'headroom link %s' shows who holds it", topology.ShellWord(printable(rejected.Link)))
-		if rejected.Reason == v1.Reason_REASON_OVER_LIMIT {
-			rejection.Limit, holders = &rejected.Limit, "'headroom list' shows what is held"
-		}
-		advice := "The rate is above its whole capacity or limit, so it can never fit"
-		if !rejected.NeverFits() {
-			advice, rejection.RetryAfter = fmt.Sprint("Try again after ", rejected.RetryAfter.Round(time.Millisecond)), durationpb.New(rejected.RetryAfter)
-		}
-		if rejected.EarlierMayBeLive {
-			rejection.EarlierMayBeLive = new(true)
-			holders += ". An earlier attempt with this id may still be live, so repeat the command or release the id"
-		}
-		err = fmt.Errorf("rejected at link %s: %s. %s; %s", printable(rejected.Link), whyRejected(rejection), advice, holders)
+		rejection, err := explainRejection(rejected)
 		if to.json {
 			err = errors.Join(err, printMessage(out, &v1.ReserveResponse{Result: &v1.ReserveResponse_Rejected{Rejected: rejection}}))
 		}
@@ -154,4 +141,26 @@ func decide(cmd *cobra.Command, to *target, id string, wait *durationpb.Duration
 		return printMessage(out, &v1.ReserveResponse{Result: &v1.ReserveResponse_Admitted{Admitted: reservation}})
 	}
 	return printReservation(out, reservation)
+}
+
+// explainRejection returns a rejection as the API gives it, and in words.
+func explainRejection(rejected *client.RejectedError) (*v1.Rejection, error) {
+	rejection := &v1.Rejection{Reason: rejected.Reason, Link: rejected.Link, Class: rejected.Class}
+	where := " at link " + printable(rejected.Link)
+	hint := fmt.Sprintf("'headroom link %s' shows who holds it", topology.ShellWord(printable(rejected.Link)))
+	switch {
+	case rejected.Reason == v1.Reason_REASON_OVER_LIMIT:
+		rejection.Limit, hint = &rejected.Limit, "'headroom list' shows what is held"
+	case rejected.Link == "":
+		where, hint = "", "'headroom status EDGE' shows what it is waiting for"
+	}
+	advice := "The rate is above its whole capacity or limit, so it can never fit"
+	if !rejected.NeverFits() {
+		advice, rejection.RetryAfter = fmt.Sprint("Try again after ", rejected.RetryAfter.Round(time.Millisecond)), durationpb.New(rejected.RetryAfter)
+	}
+	if rejected.EarlierMayBeLive {
+		rejection.EarlierMayBeLive = new(true)
+		hint += ". An earlier attempt with this id may still be live, so repeat the command or release the id"
+	}
+	return rejection, fmt.Errorf("rejected%s: %s. %s; %s", where, whyRejected(rejection), advice, hint)
 }

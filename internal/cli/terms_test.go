@@ -1,8 +1,12 @@
 package cli
 
 import (
+	"strings"
 	"testing"
 	"time"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/client"
 )
 
 func TestSeveralOptionsWaitForTheBestUnlessToldOtherwise(t *testing.T) {
@@ -10,6 +14,16 @@ func TestSeveralOptionsWaitForTheBestUnlessToldOtherwise(t *testing.T) {
 		given := terms{path: "tv", options: []string{"50Mbps", "8Mbps"}, wait: flag}
 		if r, err := given.request(); err != nil || r.Wait.AsDuration() != want {
 			t.Errorf("--wait %q gives %v, %v", flag, r, err)
+		}
+	}
+}
+
+func TestARejectionByAnEdgeThatIsStartingNamesNoLink(t *testing.T) {
+	rejected := &client.RejectedError{Reason: v1.Reason_REASON_CATCHING_UP, RetryAfter: time.Second}
+	_, explained := explainRejection(rejected)
+	for _, err := range []error{rejected, explained} {
+		if strings.Contains(err.Error(), "link") {
+			t.Error(err)
 		}
 	}
 }
