@@ -152,6 +152,20 @@ func TestOfManyPlacesOnlyTheLast256AreACrowd(t *testing.T) {
 	}
 }
 
+// A flood can fill all places at once, and a health check then waits until the first of them may be closed.
+func TestHoweverManyThePlacesAStrangerMakesWayAfterASecond(t *testing.T) {
+	const places = 8192
+	l, _ := listen(t, places)
+	for range places {
+		c := new(Conn)
+		c.party.Store(l.strangers)
+		l.enrol(c)
+	}
+	if early, late := l.leastNeeded(time.Second-1), l.leastNeeded(time.Second); early != nil || late == nil {
+		t.Errorf("one makes way within the second: %v, and after it: %v", early != nil, late != nil)
+	}
+}
+
 func TestNewConnectionsDoNotQueueBehindCalls(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const callers, newcomers = 500, 40

@@ -201,8 +201,9 @@ func (l *Listener) enrol(c *Conn) {
 	l.open[c] = l.parties[c.Party()].PushBack(c)
 }
 
+// evictAfter is a second at most, since a flood can fill all places at once, and everybody else then waits this long.
 func (l *Listener) evictAfter() time.Duration {
-	return time.Duration(l.limit) * time.Second / evictionRate
+	return min(time.Duration(l.limit)*time.Second/evictionRate, time.Second)
 }
 
 func (l *Listener) leave(c *Conn) {
