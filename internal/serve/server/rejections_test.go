@@ -10,6 +10,7 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 )
 
 func TestEachRefusalOfARenewalIsListedWithItsOwnCause(t *testing.T) {
@@ -31,7 +32,7 @@ func TestEachRefusalOfARenewalIsListedWithItsOwnCause(t *testing.T) {
 
 func TestAStewardMachineDoesNotSayThatThereAreNoRejections(t *testing.T) {
 	f := start(t, Config{})
-	f.node.Plan().Nodes[f.node.Self()].StewardMachine = true
+	f.node.changePlan(func(p *plan.Plan) { p.Nodes[f.node.Self()].StewardMachine = true })
 	if listed, err := f.client(client.Options{}).Admission.ListRejections(t.Context(), &v1.ListRejectionsRequest{}); status.Code(err) != codes.InvalidArgument {
 		t.Errorf("it answers %v, %v", listed, err)
 	}
