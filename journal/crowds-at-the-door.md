@@ -45,6 +45,34 @@ The homes connect at 1,000 a second, which was more than the edge then let in, a
 
 The places grow only with memory beyond 2 GiB, so the share of it that connections can take is as before.
 
+## Homes that give up
+
+A model tester added the *comeback*: 7,500 homes connect within a second, as after a restart. Each hangs up and tries again whenever it has waited two seconds.
+**Over half of them never got in, on 0.8.0 too.** The kernel queues 4,096 connections, which is four seconds of handshakes. So after the first two seconds, the edge spent its whole core on clients that had gone.
+The storm could not show that, since its callers wait for ever. Now a handshake first looks whether its client has hung up, which costs two reads.
+
+| Build, one run each (busy) | Homes left out after 20 to 25 s | The p99 of the time until one was in |
+| --- | --- | --- |
+| 0.8.0 | 5,243 | |
+| Before the changes above | 4,747 | |
+| With them | 4,297 | |
+| Skipping those that have gone | 0 and 0 | 9.1 and 9.1 s |
+| The same, beside 6,000 Reserves a second | 0, for 4,593 | 17 s |
+| The same, if homes wait only 0.7 s | **6,381**, for 6,796 | |
+| That, with a kernel's queue of 256 | 0 | 9.6 s |
+
+The steady caller's p99 was 10 and 20 ms meanwhile, and 18 on 0.8.0. At 6,000 a second it was 144 ms, for 32, in a run that shared its cores with a compiler.
+
+**Homes that retry within a second still keep each other out.** The queue is served in order, so each handshake goes to a client that is about to give up.
+A short queue cures it, since a dropped SYN costs nothing. It is not the default, because every burst of over 256 connections would then wait a second for the kernel's next try, and I did not measure that side.
+Serving the newest first would take the queue into the edge, where it evicts the connections in use.
+
+**The 8,192 places had doubled a health check's wait.** A connection could be closed only after as long as the places take to turn over, which had become two seconds.
+Beside a flood of silent connections, the longest health check took 1.0 s before, 1.85 with that, and 0.88 now that the time is a second at most. Such a flood takes 300 to 370 MiB, for 130 to 165.
+Beside a flood that begins handshakes and then stalls, a health check still waits its turn in the kernel's queue: 2.7 s, and 6.3 before (one check each).
+
+With 256 MiB and 3,500 homes, the edge peaks at 125 to 128 MiB, as it did before.
+
 ## Single calls
 
 | Change | Gain by itself (busy) |
@@ -69,11 +97,38 @@ The generator had three cores, too few to saturate JSON, so its syncs were share
 | JSON, HTTP/2 | 2.8, 3.0, 2.7 | 2.9, 2.9, 2.7 | 2.7, 2.9, 2.7 | 3.0, 3.3, 2.9 | 3.0, 3.2, 3.1 | 4.1 |
 | JSON, HTTP/1.1 | 2.2, 2.9, 2.8 | 3.0, 3.1, 2.7 | 2.0, 2.9, 2.6 | 3.4, 3.4, 3.4 | 3.7, 3.5, 3.3 | 2.8 |
 
-**The stream is 6% to 12% dearer than 0.8.0's.** The first changes above account for none of that (1.03, 1.01, 0.99). About 5% came between them and the build that first had the journal and `Ensure`, and I did not find with which commit.
+**The stream was 6% to 12% dearer than 0.8.0's.** The first changes above account for none of that (1.03, 1.01, 0.99). [Below](#why-the-stream-grew-dearer) is what does.
 [grpc-go-again.md](grpc-go-again.md) has the latencies at 6,000 a second. JSON over HTTP/1.1 then has 93% of the core and a p99 of 10 to 15 ms. The longest answer was 36 ms.
 
 A gateway with one thread took 104, 83, 125 and 187 µs a call at 250 a second, for unary gRPC, the stream, JSON and the gate. At 6,000 it took 25, 15, 70 and 133 (busy, one run).
 It shared four cores with its edges and callers, and carried only 3,600 in JSON and 2,000 through the gate. Over HTTP/1.1 it parses each request's headers twice, which is a tenth of its time.
+
+## Why the stream grew dearer
+
+The first guess was the journal or `Ensure`. But e2184572, which has neither, already took 5% and 6% more than 0.8.0, and c102367c took 7%. These causes are from profiles of the builds side by side on one core (busy).
+
+| Cause | Share of the core | What was done |
+| --- | --- | --- |
+| A closure for atomic batches moved three arguments of every Release to the heap. `Ensure` had the same for a later sequence. | About 2.5% | Fixed. A test now demands that the plain calls make no garbage. |
+| Each decision compared two ranks of plans in full, twice | 0.6% | Fixed |
+| The journal keeps a copy of what it owes the logs, and writes it again at a checkpoint | About 2.5%, of which growing that copy is half | Left: see [what it buys](one-journal.md). |
+| A reservation's key is worked out from its id | Under 1% | Left, for the memory that it saves |
+
+With the two fixes the stream takes **3% to 6%** more than 0.8.0's, in four runs. That is 6.5 to 6.8 times the floor, against 6.2 to 6.5.
+
+Reading the edge's mode in place, and not by a copy, gained 0.4% and was undone. The profile had blamed it for 1.7%, but nearly half of its own samples are at its first instructions, which probably wait for earlier stores.
+
+**A profile-guided build gains more than all of those.** [`experiments/guided`](../experiments/guided/build.sh) makes one.
+
+| Saturated, guided over plain | |
+| --- | --- |
+| Stream | 0.92, 0.95, 0.92. That is 6.1 times the floor, and 3% under 0.8.0. |
+| Unary gRPC | 0.95 |
+| JSON over HTTP/2 | 0.96 |
+
+At 250 a second it gained nothing (0.99 to 1.10). The profile came from the same benchmark, so other traffic may gain less.
+It is not the default, because it compiles every library anew, in three minutes of processor time for each way of building. The tests build the program in several ways, and a release for four platforms.
+To turn it on, keep the profile as `cmd/headroom/default.pgo`, and see that the checks still end in time.
 
 ## What gained too little
 
@@ -111,6 +166,7 @@ These are shares of saturated profiles (busy).
 | Syncs, backups and the scheduler | The rest | The rest |
 
 - **The stream would miss its aim with an API that cost nothing.** It needs a cheaper decision.
+  The aim leaves 8.5 µs of 13. Deciding takes 5, the kernel 2, and answering and shipping after a sync 1.5. The profile is flat: copying bytes is 4.6%, and no other function is over 2.5%.
 - **A unary call's profile is flat.** Its largest parts are reading the headers, 3%, the guard, 4%, and garbage, 6%. Remembering a connection's last headers could save 8% at most, and nothing for a caller who sends deadlines.
 - **At 250 a second the API is a fifth of the edge's time,** and half of that is sockets and TLS, which the floor has too. Its goroutines hand over on one thread, and wake no other.
 - **An idle connection takes about 45 KiB.** Over HTTP/1.1, 20 of those are fasthttp's buffers. Freeing them means taking idle connections away from it, and giving them back at the next byte. I did not build that.

@@ -51,7 +51,10 @@ func TestAnAnswerIsRelayedWholeWithOrWithoutTheShortcut(t *testing.T) {
 		for i, size := range []int{5, 5, 5000} {
 			r := must(http.NewRequestWithContext(t.Context(), http.MethodPost, f.url+v1.AdmissionService_Get_FullMethodName, bytes.NewReader(make([]byte, size))))
 			r.Header = http.Header{"Content-Type": want.header["Content-Type"], api.SubscriberHeader: {subscriberOf(0)}}
-			response := must(f.clients[true].Do(r))
+			response, err := f.clients[true].Do(r)
+			if err != nil {
+				t.Fatal(err)
+			}
 			body := string(must(io.ReadAll(response.Body)))
 			_ = response.Body.Close() // It has been read to its end.
 			if got := (relayed{response.StatusCode, response.Header, response.Trailer, body}); !reflect.DeepEqual(got, want) {

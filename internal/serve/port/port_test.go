@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http/httptest"
+	"runtime"
 	"testing"
 	"time"
 
@@ -31,9 +32,14 @@ func (deaf) Read([]byte) (int, error) { return 0, io.EOF }
 type crowded struct {
 	t        *testing.T
 	listener net.Listener
+	shaken   chan string // It gets the client's address of each handshake that the port works on.
 }
 
-func newCrowded(t *testing.T) *crowded { return &crowded{t, must(net.Listen("tcp", "127.0.0.1:0"))} }
+const places = 100
+
+func newCrowded(t *testing.T) *crowded {
+	return &crowded{t, must(net.Listen("tcp", "127.0.0.1:0")), make(chan string, places)}
+}
 
 func (p *crowded) dial() *net.TCPConn {
 	conn := must(net.Dial("tcp", p.listener.Addr().String()))
@@ -54,11 +60,15 @@ func (p *crowded) greet() *net.TCPConn {
 func (p *crowded) serve() {
 	lender, log := httptest.NewTLSServer(nil), slog.New(slog.DiscardHandler)
 	lender.Close()
+	config := &tls.Config{GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		p.shaken <- hello.Conn.RemoteAddr().String()
+		return &lender.TLS.Certificates[0], nil
+	}}
 	ctx, stop := context.WithCancel(p.t.Context())
 	served := make(chan error)
 	go func() {
 		served <- Serve(ctx, p.listener, Config{
-			TLS: lender.TLS, Connections: 100, Log: log, HTTP1: http1.NewServer(http1.Config{Log: log}),
+			TLS: config, Connections: places, Log: log, HTTP1: http1.NewServer(http1.Config{Log: log}),
 			Strangers: intake.NewParty(&intake.Pool{Tenants: func() int { return 0 }}, log),
 		})
 	}()
@@ -100,5 +110,21 @@ func TestHandshakesThatStallHoldUpNoOther(t *testing.T) {
 	last := p.greet()
 	if p.serve(); !isAnswered(last) {
 		t.Error("the last handshake was refused")
+	}
+}
+
+// So under a lasting overload, each handshake goes to the client that is nearest to giving up. `edge crowds` shows what follows.
+func TestKnownIssueANewClientWaitsBehindTheKernelsWholeQueue(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // A second thread could be held up with any number of the earlier ones.
+	p := newCrowded(t)
+	for range places - 1 {
+		p.greet()
+	}
+	newest := p.greet().LocalAddr().String()
+	p.serve()
+	for before := range places / 4 {
+		if <-p.shaken == newest {
+			t.Fatalf("it waited for only %d: remove its row from docs/known-issues.md", before)
+		}
 	}
 }
