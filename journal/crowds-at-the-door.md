@@ -114,7 +114,8 @@ The first guess was the journal or `Ensure`. But e2184572, which has neither, al
 | The journal keeps a copy of what it owes the logs, and writes it again at a checkpoint | About 2.5%, of which growing that copy is half | Left: see [what it buys](one-journal.md). |
 | A reservation's key is worked out from its id | Under 1% | Left, for the memory that it saves |
 
-With the two fixes the stream takes **3% to 6%** more than 0.8.0's, in four runs. That is 6.5 to 6.8 times the floor, against 6.2 to 6.5.
+The two fixes gained 1.3% to 3.7% together, in three runs. **The regression is not gone.** Just after them the stream took 3% to 6% more than 0.8.0's, in six runs.
+At 68556dec it takes **5% to 9%** more, in six runs, which is 6.8 to 7.3 times the floor against 6.4 to 6.9. The table explains about 3% of that, and the rest is spread too thinly for these profiles to place.
 
 Reading the edge's mode in place, and not by a copy, gained 0.4% and was undone. The profile had blamed it for 1.7%, but nearly half of its own samples are at its first instructions, which probably wait for earlier stores.
 
@@ -122,7 +123,7 @@ Reading the edge's mode in place, and not by a copy, gained 0.4% and was undone.
 
 | Saturated, guided over plain | |
 | --- | --- |
-| Stream | 0.92, 0.95, 0.92. That is 6.1 times the floor, and 3% under 0.8.0. |
+| Stream | 0.92, 0.95, 0.92. Near 68556dec it was 0.94 three times, which is level with 0.8.0 (1.00, 1.00, 1.01). |
 | Unary gRPC | 0.95 |
 | JSON over HTTP/2 | 0.96 |
 
