@@ -42,6 +42,7 @@ var faults = map[string]fault{
 	"killed":      {with: steps{send(syscall.SIGKILL)}, after: steps{restart}},
 	"stopped":     {with: steps{send(syscall.SIGTERM)}, after: steps{restart}},
 	"restarted":   {before: steps{send(syscall.SIGKILL), restart, wait(2000)}},
+	"refilled":    {before: steps{wait(20_000), replaceDisk("b"), wait(6000), replaceDisk("c"), wait(6000)}},
 	"unpowered":   {ownDisks: true, with: steps{send(syscall.SIGKILL), cutPower}, after: steps{reboot, restart}},
 	"full":        {ownDisks: true, before: steps{fillDisks, wait(2000)}, after: steps{freeDisks}},
 	"cut":         {before: steps{func(cluster) { filter("ip saddr 10.99.0.1 drop") }, wait(3000), func(cluster) { mendLine() }, wait(1500)}},
@@ -61,6 +62,15 @@ func send(s syscall.Signal) func(cluster) { return func(c cluster) { c.signal(s,
 func restart(c cluster) {
 	for _, name := range both {
 		_ = c.nodes[name].Wait()
+		c.start(name, "lanes-backup")
+	}
+}
+
+func replaceDisk(name string) func(cluster) {
+	return func(c cluster) {
+		c.signal(syscall.SIGKILL, name)
+		_ = c.nodes[name].Wait()
+		c.wipe(name)
 		c.start(name, "lanes-backup")
 	}
 }

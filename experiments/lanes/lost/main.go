@@ -102,6 +102,12 @@ func (c cluster) showTrouble() {
 	}
 }
 
+func (c cluster) wipe(name string) {
+	for _, gone := range append(must(filepath.Glob(c.folder(name)+"/data*")), filepath.Join("/dev/shm", filepath.Base(c.dir), name)) {
+		check(os.RemoveAll(gone))
+	}
+}
+
 func (c cluster) signal(s syscall.Signal, names ...string) {
 	for _, name := range names {
 		_ = c.nodes[name].Process.Signal(s)
@@ -143,8 +149,8 @@ func trial(f fault) string {
 	time.Sleep(time.Second + rand.N(500*time.Millisecond))
 	f.before.do(c)
 	lostAt := time.Now()
+	f.with.do(c) // The backups get no time to catch up. What the edge admits meanwhile adds to the count, but not to the oldest's age.
 	c.signal(syscall.SIGKILL, "a")
-	f.with.do(c)
 	setLine(0)
 	stop()
 	missing := <-admitted
@@ -152,9 +158,7 @@ func trial(f fault) string {
 
 	_ = c.nodes["a"].Wait()
 	time.Sleep(3 * time.Second) // By then the dead machine's kernel has given up its connections.
-	for _, gone := range append(must(filepath.Glob(c.dir+"/c/nodes/a/data*")), marks+"/a") {
-		check(os.RemoveAll(gone))
-	}
+	c.wipe("a")
 	setLine(unix.IFF_UP)
 	mendLine()
 	c.start("a", "lanes-edge")
