@@ -62,10 +62,30 @@ An older kernel keeps the longer stalls. Both backups' lanes must stand at once 
 
 The last row is the price. A backup's process that crashes loses what it had not swept up, which is 5 ms at most. The edge sends that again, so it matters only if the edge's disk and both backups go together.
 
+That makes a released promise weaker. 0.8.0 promised one trip, and excepted only what a backup that lost power was syncing. A crash is now an exception too, and no lane can avoid that, since a process's sockets die with it.
+
+A model tester added more faults, at 1,000 reserves a second on a line with no delay, on a busy machine. Each strikes both backups.
+
+| The backups | Trials | The oldest lost admit: 0.8.0 | With lanes |
+| --- | --- | --- | --- |
+| Lost power in the same instant, each on ext4 in a file in memory | 21 | 2.1 ms | 3.1 ms |
+| Hung for the last 3 s, so that their sockets filled | 2 | 2.7 s | 2.3 s |
+| Stopped cleanly in the same instant | 1 | None | None |
+| Restarted, resumed, cut off or out of disk space shortly before | 1 each | 0.2 ms | None |
+| The busiest connections reset, or silently dropped | 2 each | None | None |
+| Paused for 29 s after the loss | 1 | Not run | None |
+| Each refilled with over 100,000 reservations, at 6,000 reserves a second | 2 | Not run | None |
+
+A file in memory syncs at once, so a real disk adds its own one or two syncs to the first row. Nothing was lost after certificates were renewed or revoked, the CA was replaced, or the backups were retired. `fault cut` and `fault slow` lost what they should.
+The simulator has no lanes, but it loses, repeats and reorders every message. With [a patch](../experiments/lanes/simulated.patch) that has shipments read late and out of step with the rest, 300 seeds of chaos passed. It was not kept, since it changes every seed's story.
+
 ## What keeps the promises
 
 - **What is in the kernel counts.** A backup reads all of its lanes before it takes a `Seal`, a `Fetch` or a `Discard`, and when it stops. Linux keeps unread data after a reset. But the transport closed a connection when a write failed, and a paused backup's first receipt to a dead edge
   would have thrown the rest away. So could the reapers of idle and stalled connections, when a paused backup went on. Neither now touches a lane at the backup's end.
+- **A sweep is part of a step, so it may not wait, or read without end.** At first it could do both. TLS writes an alert when it reads a damaged record, and that write waited for an edge that read nothing. So the backup's end has a spool too.
+  And one edge's `Seal` had every lane read to its end, with another edge's refill in it. Now only the asker's is.
+- **macOS gives a plain read nothing below `SO_RCVLOWAT`,** even on a socket that may not block, so a sweep there passes `MSG_DONTWAIT`. That was found in its kernel's source, and has not been run on a Mac.
 - **Nothing that is awaited waits.** A shipment that asks for a receipt, ends a log or carries evidence of a steward's commit is followed by one byte on the main connection, which ends the hush. Raft never uses a lane.
 - **A lane is only an economy.** Shipments take the main connection until one is made, at feature version 7, and where only the backup can dial. My first design queued them for the lane, which would have lost that last case, and added a handshake to each start.
 - **A receipt goes back the way that the last shipment came,** so that a clone still hears that it is superseded.
@@ -85,6 +105,8 @@ These are counts for a client's message, at an edge on one core, among three tha
 | A message with nothing else going on, in a trace | 7 | 2 | 4 | 3 | |
 
 Packets did not fall. Acknowledgements that rode on other traffic now go alone, at 0.8 a message, and the bytes that end a hush are 0.2. I did not delay acknowledgements further, since too few of them had just been seen to lengthen a tail.
+The short timeout has a price too. The backup may delay an acknowledgement for 40 ms, so at 50 reserves a second an edge, three edges sent 95 to 116 sound packets again in a run of about 19,000. Setting the same timeout at the backup shortens that delay, and left 0 to 6.
+But more acknowledgements then went alone, and the packets rose by 4 to 8% in all, and by 2 to 4% at 250 a second. It was undone.
 Sweeping at most once a millisecond takes the timer's calls from 1.13 to 0.92 a message. I had guessed that prompt evidence cost a tenth of the syncs. It costs next to nothing, so it stays prompt.
 
 On a quiet machine with one disk, by turns, with lanes, routine steps and the journal together. The machine's host was busy in the first round.
@@ -103,3 +125,4 @@ and so waits for two commits. That is four syncs here and two there. No saving o
 
 **The rest of the CPU is flat.** The syncs' thread has 25%, sweeping 10%, shipping 8%, Go's scheduler 7%, and the boot mark, the monitor thread and the clocks 2% each. Half of shipping and sweeping is the kernel's TCP, and a quarter is the codec's reflection.
 An edge with one request a second still has about 300 context switches a second, a good third of them the monitor thread's. Checking the folder's stamp twice a second makes most of the calls that wake it.
+With no requests at all it has about 60, against 97 before lanes and routine steps.

@@ -40,4 +40,21 @@ The risk is work beside the admits that used to have another core. This is `benc
 | A mass expiry | 2.9, 2.8, 2.4 | 3.0, 2.8, 2.2 | 41, 43, 38 | 38, 39, 28 |
 
 With nothing beside them, the p99.9 rose from 2.5 to 2.8 ms to 3.1 to 4.1, presumably since a collection no longer has a core of its own. The worst `List` came close to 5 ms. Both are what an edge on one core has too.
-Three edges that were offered 50,000 a second each from a standing start, by one generator, fell 0.7 to 1.4 s behind with either build. I did not find out whether that was the generator.
+
+## What a model tester found
+
+**The change itself [stalled the edge](bugs/more-processors-waited-for-a-collection.md)** for the rest of any long collection, also on one core. It is now made outside the steps.
+
+These are three rounds on a quiet machine, with four cores for the edge and 500 reserves a second, before that fix. The second round was disturbed in every row.
+
+| Beside the admits | Their p99, ms: always four | One while that is plenty |
+| --- | --- | --- |
+| Nothing | 5.8, 3.7, 3.7 | 4.0, 15.4, 5.4 |
+| A storm of TLS handshakes | 6.1, 4.4, 6.0 | 5.8, 5.0, 5.6 |
+| Waves of 100 handshakes | 4.2, 3.7, 5.3 | 4.8, 8.8, 4.1 |
+| A change of a large plan | 7.7, 7.3, 28.8 | 7.6, 10.6, 5.5 |
+
+An edge that shares its cores may be saturated with under 70% of one, and so never ask for more. With two cores, a busy loop on each and 35,000 reserves a second, the p99 was 25 to 31 ms, against 22 to 36 with both processors. So that was left.
+
+Three edges that are offered 50,000 reserves a second each fall behind, and did so before lanes and this change: after 2 s the p99 was 444 to 524 ms, against 451 to 541. It is not the generator, which sent within 2.2 ms at p99.
+Each edge used 1.3 to 1.5 cores of the two that a local cluster gives it, and answered in about 4 ms what it had read. So the requests wait unread in their stream.

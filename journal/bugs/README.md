@@ -779,6 +779,7 @@ A story is listed once, under the subject of its title.
 - [A raised `max_ttl` gave `CUT_OFF`](raised-max-ttl-gave-cut-off.md)
 - [A repeated message kind replaced the first in silence](repeated-message-kind.md)
 - [An added edge heard the next change seconds late](added-edge-hears-late.md)
+- [An edge stood still for the rest of a long collection](more-processors-waited-for-a-collection.md)
 - [An edge that was retired while down ran on](retired-while-down.md)
 - [Changes of address that had no way out](move-to-new-addresses.md)
 - [The highest `max_ttl` that a cluster ever had counted for ever](old-max-ttl-outlives.md)
