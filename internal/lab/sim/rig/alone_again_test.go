@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
@@ -68,13 +69,14 @@ func TestPowerFailsAtEveryMomentOfTheHeal(t *testing.T) {
 
 func TestPowerFailsAgainAtEveryMomentOfAStart(t *testing.T) {
 	for _, crash := range []bool{false, true} {
-		for _, ms := range []time.Duration{1, 100, 1000, 1995, 2000, 2001, 2002, 2003, 2005, 2010, 2020, 2100} {
-			t.Run(ms.String(), func(t *testing.T) {
+		for _, ms := range []int{1, 100, 1000, 1995, 2000, 2001, 2002, 2003, 2005, 2010, 2020, 2100} {
+			after := time.Duration(ms) * time.Millisecond
+			t.Run(after.String(), func(t *testing.T) {
 				atOutpost(t, plan.TrustAlways, func(c *outpost) {
 					c.cutOff()
 					c.m.PowerOff()
 					c.StartOn(c.m)
-					if c.Run(ms * time.Millisecond); crash {
+					if c.Run(after); crash {
 						c.m.Kill()
 					} else {
 						c.m.PowerOff()
@@ -224,4 +226,49 @@ func TestItsBackupsKeepAnOldDiskFromGoingOnAlone(t *testing.T) {
 			})
 		})
 	}
+}
+
+// What it gave back while it was not trusted reached no log.
+func TestADiskThatIsTrustedAgainSpendsNoQuotaFromBefore(t *testing.T) {
+	for _, after := range []time.Duration{0, 2 * time.Millisecond, 2 * time.Second} {
+		t.Run(after.String(), func(t *testing.T) {
+			atOutpost(t, plan.TrustAlways, func(c *outpost) {
+				c.edit(func(net *topology.Topology) { net.Edges[c.id].TrustDisk = plan.TrustNever })
+				c.obtain(5*time.Second, "another edge takes its slack", c.Others(c.id)[0], c.request("out", capacity-2*c.film.Rate, outpostTTL))
+				c.propose(c.edited(func(net *topology.Topology) { net.Edges[c.id].TrustDisk = plan.TrustAlways }))
+				c.within(time.Second, "it is trusted again", func() bool { return c.Check.View(c.m).DiskTrusted })
+				c.Run(after)
+				c.cutOff()
+				c.Check.Excuse(c.id)
+				c.m.PowerOff()
+				c.StartOn(c.m)
+				c.Run(aloneWithin)
+				if a := c.askHere(c.request("out", 2*c.film.Rate, time.Second)); a.Outcome != call.Rejected {
+					c.fatalf("it answers %+v", a)
+				}
+				if after >= time.Second {
+					c.obtain(tick, "the film is confirmed", c.id, c.film)
+				}
+			})
+		})
+	}
+}
+
+func TestAnEdgeGoesOnAloneOnlyOnceTheUpgradeIsFinished(t *testing.T) {
+	scriptOn(t, outposts(plan.TrustAlways), 2, func(s *stage) {
+		c := s.outpost()
+		heal := c.cutOff()
+		c.m.PowerOff()
+		c.StartOn(c.m)
+		c.Run(2 * aloneWithin)
+		c.expectToWait()
+		heal()
+		c.within(5*time.Second, "the edge is ready", c.ready(c.id))
+		c.enactEverywhere(placement.Amend(c.Plan(), func(p *plan.Plan) { p.Features = plan.GrowthFeatures }), nil)
+		c.Run(2 * c.Plan().Renewal())
+		c.cutOff()
+		c.reboot(time.Second)
+		c.expectToDecide()
+		c.expectToRejoin()
+	}, func(s *stage) { s.FoundAt(plan.GrowthFeatures - 1) })
 }
