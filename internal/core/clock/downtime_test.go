@@ -16,7 +16,7 @@ func TestABatteryClockGivesTheTimeOnlyIfItCanHaveRunThroughTheDowntime(t *testin
 		trusted                      bool
 		behind                       time.Duration
 	}{
-		"both clocks agree":              {time.Duration(lastWrite), time.Minute, time.Minute, true, 0},
+		"both clocks agree":              {time.Duration(lastWrite), time.Minute, time.Minute, true, maxDrift.of(time.Minute)},
 		"the wall clock is slow":         {time.Duration(lastWrite), time.Minute, -time.Hour, true, 0},
 		"it may have stood still":        {time.Duration(lastWrite), time.Minute, time.Hour, true, 59 * time.Minute},
 		"the downtime is beyond a lease": {time.Duration(lastWrite), time.Hour, time.Hour, false, 0},
@@ -35,7 +35,7 @@ func TestABatteryClockGivesTheTimeOnlyIfItCanHaveRunThroughTheDowntime(t *testin
 			if k.Trusted() != c.trusted || measured != c.trusted {
 				t.Fatalf("trusted is %v, and measured is %v", k.Trusted(), measured)
 			}
-			if c.trusted && (k.Now() != lastWrite.Add(c.counted) || behind < c.behind || behind > c.behind+time.Second) {
+			if c.trusted && (k.Now() != lastWrite.Add(c.counted) || behind < c.behind+MaxLead || behind > c.behind+time.Second) {
 				t.Errorf("it has counted %v, and may be behind by %v", k.Now().Sub(lastWrite), behind)
 			}
 		})
