@@ -23,9 +23,15 @@ A checkpoint commits again what a file does not take. But it gave up on all of a
 
 A checkpoint now pays each 256 KiB of a file by itself, and keeps only those that fail. The test is `TestABadBlockUnderAFloodStopsNoOtherLog`.
 
+## A bad block at the end of the free room stopped the node
+
+A try that fails is made again in the next blocks, or in the same ones if there is no room beyond. It then failed for good, and with an error that asked for no room. Only a commit can say that a checkpoint has freed some, so none was ever freed.
+
+Such a commit now makes room, as one that does not fit does. The tests had made each block unreadable, but none unwritable. `TestABlockOfTheJournalThatTakesNoWritesCostsNothing` does, and failed at one block of 63.
+
 ## What is left
 
 - A journal from after the last checkpoint began still passes. It differs from the right one only in lacking the last commits, as if the drive had dropped them.
 - A file that takes none of such a debt still stops the node, though nothing is lost. The debt would need a new file, and the likeliest cause, a full disk that copies on write, has no room for one.
-- A start that cannot sync the last commit again goes on, since one bad block must not stop it. If that commit's own sync had failed too, a power cut can leave a receipt without its frames, which reads as damage.
+- A start that cannot sync the last commit again goes on, since one bad block must not stop it. If that commit's own sync had failed too, a power cut can leave a receipt without its frames, or a later commit without that one. Both read as damage. That was the one failure in about 50,000 further seeds, with one in 4, 8 or 30 writes failing.
   To commit it anew elsewhere is worse: a torn new try would then hide a whole one that was acknowledged.

@@ -233,8 +233,8 @@ func (j *journal) append(records []record, spare int) (err error) {
 	j.buf = pack(j.buf[:0], records)
 	for range triesAtOnce {
 		at, fits := j.ring.place(len(j.buf)/blockSize, spare)
-		if !fits {
-			return errJournalFull
+		if !fits || err != nil && at < j.ring.next { // There is no room beyond what may be a bad block.
+			return errors.Join(errJournalFull, err)
 		}
 		if err = j.ring.write(j.buf, at, logs, j.paid, twice && !j.trustsSync.Load()); err == nil {
 			return nil

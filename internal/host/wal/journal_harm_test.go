@@ -165,3 +165,17 @@ func TestKnownIssueFailedSyncsAtAStartAndAPowerCutMakeASoundLogLookDamaged(t *te
 		t.Errorf("a start found %d frames and no damage: %v", len(c.Frames), err)
 	}
 }
+
+func TestABlockOfTheJournalThatTakesNoWritesCostsNothing(t *testing.T) {
+	t.Parallel()
+	const blocks = smallRing / 2
+	for at := blockSize; at < lanes*blocks*blockSize; at += blockSize {
+		r := newMixedRig(t, uint64(at/blockSize)).withJournal(blocks).roomy()
+		r.fs.find(ringPath("logs")).badBlock = at
+		for range 4 {
+			r.syncSmall(15)
+			r.fs.root.losePower()
+			r.mustOpen()
+		}
+	}
+}
