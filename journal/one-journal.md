@@ -98,6 +98,9 @@ On ext4 without a journal of its own, a third of these syncs also wrote the inod
 - The crash at each operation, and the faults on top of faults, run with a journal of 64 blocks, with ruined blocks, and with processes that do not use the journal.
 - Each write and each sync of some commits and a checkpoint is taken off the disk in turn, and each block of the journal is flipped or made unreadable. The kernel had no device mapper, so no bad block was a real device's.
 - `TestRealPowerCutsLoseNoFrameThatWasReported` passed 40 cuts on each of ext4 and XFS. It drops the page cache, but no drive's cache. `verify/audit/hosts.sh` now has both file systems, and one region with `trust_sync`. In both of its runs every answer was right, and targets of time were missed on a busy machine.
+- That test failed once in CI. Any new mount namespace on the machine copies a test's mount, and keeps the stopped file system alive for the next mount of its image to find. It failed at once beside a loop of `unshare -m`, and passes there now that it has a namespace of its own.
+- A model tester struck three loaded nodes at once 36 times, on ext4 and XFS, with kills and power cuts: in starts, on full disks, and while `trust_sync` was turned on and off. It also cut the power in `finish-upgrade`, in a refill and after a stall. No acknowledged admit or release was lost. It found faults [with 0.8.0](bugs/an-older-release-damaged-what-it-refused.md) and [elsewhere](bugs/the-journal-harmed-more-than-a-log.md).
+- `TestAnEdgeThatLostItsJournalWithThePowerIsFenced` passed without either rule that it is for, since its quiet log had a seal that showed the loss. It now takes that seal away.
 - Three chaos seeds in five make one commit at a time for all of a disk's logs.
 - Each of these changes fails a test: no whole block in the journal, one round in a checkpoint, one sync always, passing a checkpoint, forgetting a debt that was refused, no damage for a lost commit, no second write of the last commit, no receipt, no holding back of a flood, and old debts paid to a new log.
 

@@ -1,6 +1,6 @@
 # The journal harmed more than a log did
 
-**Found by** a model tester, who read [the journal's](../one-journal.md) code for each fault that used to cost one log, and then wrote a test for each suspicion. The seeded sweeps could not have found these: they have one log, or no such fault.
+**Found by** a model tester, who read [the journal's](../one-journal.md) code for each fault that used to cost one log, and then wrote a test for each suspicion. The author's sweeps could not have found these: they have one log, or no such fault.
 
 ## A copy's dropped sync took a steward's log
 
@@ -29,9 +29,11 @@ A try that fails is made again in the next blocks, or in the same ones if there 
 
 Such a commit now makes room, as one that does not fit does. The tests had made each block unreadable, but none unwritable. `TestABlockOfTheJournalThatTakesNoWritesCostsNothing` does, and failed at one block of 63.
 
+A sweep with such blocks then found the same at a start, in 2 of 11,000 seeds. Debts that were committed again left one block for the commit that frees room, and that was the bad one. They now leave three. The test is `TestABadLastBlockOfAFullJournalStopsNoStart`.
+
 ## What is left
 
 - A journal from after the last checkpoint began still passes. It differs from the right one only in lacking the last commits, as if the drive had dropped them.
 - A file that takes none of such a debt still stops the node, though nothing is lost. The debt would need a new file, and the likeliest cause, a full disk that copies on write, has no room for one.
-- A start that cannot sync the last commit again goes on, since one bad block must not stop it. If that commit's own sync had failed too, a power cut can leave a receipt without its frames, or a later commit without that one. Both read as damage. That was the one failure in about 50,000 further seeds, with one in 4, 8 or 30 writes failing.
+- A start that cannot sync the last commit again goes on, since one bad block must not stop it. If that commit's own sync had failed too, a power cut can leave a receipt without its frames, or a later commit without that one. Both read as damage. That was the one failure in about 42,000 further seeds, with one in 4, 8 or 30 writes failing.
   To commit it anew elsewhere is worse: a torn new try would then hide a whole one that was acknowledged.

@@ -18,17 +18,19 @@ func hasJournal(folder string) error {
 	return err
 }
 
-// admitIntoJournal has an edge admit what no other node hears of, and then lose power.
-func (s *site) admitIntoJournal() {
+// admitIntoJournal has an edge admit what no other node hears of, and then lose power. It returns its log's files from before.
+func (s *site) admitIntoJournal() (before map[string][]byte) {
 	eventually(s.t, func() error {
 		return logHas(filepath.Join(nodedir.DataDir(s.folderOf(victim)), "stamp.json"), wal.JournalPath)
 	})
 	s.admit(victim, 10)
 	s.awaitSlack()
 	s.do(workload.Cut, victim)
+	before = s.logFiles(s.snapshot(victim).copy)
 	s.admit(victim, 3)
 	s.do(workload.PowerOff, victim)
 	s.do(workload.Heal, victim)
+	return before
 }
 
 func TestAPowerLossAndALostLaneCostATrustedEdgeNothing(t *testing.T) {
@@ -58,7 +60,12 @@ func TestAnEdgeThatLostItsJournalWithThePowerIsFenced(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startSite(t, 3, trusted)
-			s.admitIntoJournal()
+			// A quiet log's seal would show the loss by itself. A busy one's files have no sign of what only the journal has.
+			for name, data := range s.admitIntoJournal() {
+				if len(data) > 0 {
+					check(t, os.WriteFile(filepath.Join(nodedir.LogDir(s.folderOf(victim)), "edge-0", name), data, 0o600))
+				}
+			}
 			check(t, harm(journalIn(s.folderOf(victim))))
 			if s.restart(victim); !s.fenced(victim) {
 				t.Error("the edge believed its disk")

@@ -156,7 +156,7 @@ func (j *journal) checkpointBy(together int) error {
 		}
 	}
 	if len(again) > 0 {
-		if err := j.append(again, 1); err != nil {
+		if err := j.append(again, triesAtOnce); err != nil { // The commit that frees their room may meet a bad block.
 			return errors.Join(err, j.debts.failure(unpaid[0]))
 		}
 	}

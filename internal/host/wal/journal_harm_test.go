@@ -179,3 +179,27 @@ func TestABlockOfTheJournalThatTakesNoWritesCostsNothing(t *testing.T) {
 		}
 	}
 }
+
+// Only a commit can say that a checkpoint has freed room, so debts that are committed again must leave it more than one block.
+func TestABadLastBlockOfAFullJournalStopsNoStart(t *testing.T) {
+	t.Parallel()
+	for filled := smallRing / 2; filled < smallRing*7/8; filled++ {
+		r := newRig(t, 1).withJournal(smallRing).roomy()
+		for r.journal.ring.synced%smallRing != 0 {
+			r.must(r.journal.commit(nil))
+			r.must(r.journal.checkpoint())
+		}
+		r.must(r.journal.announce())
+		r.fs.find(ringPath("logs")).badBlock = (smallRing - 1) * blockSize
+		r.give(40_000, false, false)
+		for r.syncOnly(); r.journal.ring.synced%smallRing < filled; {
+			r.must(r.journal.commit(nil))
+		}
+		segment := r.fs.find(r.w.current().path)
+		segment.refuses = true
+		_ = r.journal.checkpoint() // The debt may not fit.
+		segment.refuses = false
+		r.fs.root.losePower()
+		r.mustOpen()
+	}
+}
