@@ -94,3 +94,7 @@ The same machines then ran the same scenario at twice and four times the rate. B
 
 The cost of an edge is mostly for each wake-up, and little for each request, so four times the load hardly moves the median edge. What breaks first is the busiest edge. At 11,812 a second it fell 490 ms behind,
 with 41% of its core, while its generator, its tunnel and its host had the rest. The steward machines did not give out, and the busiest sent 11,737 messages a second.
+
+## A second question
+
+After the one journal, an edge on such a machine still spends 11% of its core in its own code and sends 16 packets for each Reserve. On one large machine it shows far less of both. What are they for? Thirty one-core machines can say.
