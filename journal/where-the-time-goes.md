@@ -95,6 +95,103 @@ The same machines then ran the same scenario at twice and four times the rate. B
 The cost of an edge is mostly for each wake-up, and little for each request, so four times the load hardly moves the median edge. What breaks first is the busiest edge. At 11,812 a second it fell 490 ms behind,
 with 41% of its core, while its generator, its tunnel and its host had the rest. The steward machines did not give out, and the busiest sent 11,737 messages a second.
 
-## A second question
+## After the one journal
 
-After the one journal, an edge on such a machine still spends 11% of its core in its own code and sends 16 packets for each Reserve. On one large machine it shows far less of both. What are they for? Thirty one-core machines can say.
+The build is 5fc8f97f. It has [one journal](one-journal.md), [copies that wake nobody](copies-wake-nobody.md) and [routine steps](routine-steps.md). The method is the same, but these are other machines, on quieter hosts.
+So compare it with the runs by turns below, and not with the table above.
+
+| 479 edges' machines | Half | 90% | Last |
+| --- | --- | --- | --- |
+| **Phases of the run, in seconds** | | | |
+| Start the edge, until it is ready | 1.76 | 1.96 | 2.32 |
+| Place the standing reservations | 0.67 | 1.22 | 3.18 |
+| Read every id back | 0.07 | 0.14 | 0.54 |
+| **The typical request, in ms** | | | |
+| From when it was due until its answer | 1.39 | 2.42 | 22.5 |
+| The limit: the bare server's on that machine | 0.56 | 0.98 | 2.94 |
+| The one over the other | 2.57 | 4.03 | 14.1 |
+| Until the generator sent it | 0.07 | 0.12 | 2.96 |
+| In the edge, as a mean | 1.22 | 2.29 | 17.5 |
+| One commit of its log, as a mean | 0.60 | 1.13 | 5.40 |
+| **The slowest 1%, in ms** | | | |
+| From when it was due until its answer | 6.14 | 23.7 | 618 |
+| The limit: the bare server's on that machine | 2.75 | 10.2 | 52.7 |
+| The one over the other | 2.45 | 6.85 | 102 |
+| Until the generator sent it | 1.09 | 7.87 | 86.0 |
+| Commits over 2.5 ms, in % | 0.79 | 7.02 | 36.2 |
+| **For each Reserve, with its share of Releases** | | | |
+| Reserves a second | 180 | 390 | 2953 |
+| The edge's CPU, in µs | 1081 | 1592 | 2567 |
+| Its context switches | 24.6 | 30.2 | 38.1 |
+| Its threads' wait for the core, in µs | 1032 | 1848 | 5247 |
+| Flushes of the disks | 3.79 | 4.57 | 5.55 |
+| Packets sent | 15.8 | 19.4 | 25.8 |
+| **A core's time, in %** | **The 90% with the lowest p99** | **The last 10%** | **Steward machines** |
+| The node computes | 10.8 | 13.2 | 7.74 |
+| It sends and receives, in the kernel | 2.02 | 2.46 | 1.71 |
+| It writes and syncs, in the kernel | 5.39 | 7.10 | 2.72 |
+| It sleeps, wakes and polls, in the kernel | 3.51 | 6.04 | 4.24 |
+| The load generator runs | 4.68 | 6.42 | 0.04 |
+| The kernel's threads and interrupts serve the disk | 1.48 | 1.81 | 1.46 |
+| Others run, such as a tunnel | 10.6 | 15.7 | 12.2 |
+| The host has taken the core | 3.61 | 30.3 | 13.2 |
+| It waits for the disk | 5.12 | 4.07 | 3.39 |
+| It waits for a request | 48.2 | 20.5 | 49.6 |
+| **Why an edge was last, by the first cause that fits** | **The 90%** | **The last 10%** | **Those over 5 ms** |
+| Its host took 1% of its core or more | 289 | 48 | 268 |
+| It had twice the median edge's requests | 17 | 0 | 7 |
+| The bare server's p99 there was 1.5 times the median | 16 | 0 | 2 |
+| Over 1% of its commits took 2.5 ms | 2 | 0 | 2 |
+| None of those | 107 | 0 | 19 |
+
+The bare server, this build, 0.8.0 and this build with `trust_sync` ran in that order, twice. Each cell has both rounds. Every run of Headroom passed the judge.
+
+| | Bare server | 0.8.0 | 5fc8f97f | With `trust_sync` |
+| --- | --- | --- | --- | --- |
+| The median edge's p50, ms | 0.56; 0.56 | 1.43; 1.51 | 1.39; 1.53 | 1.18; 1.22 |
+| Its p99, ms | 2.75; 3.21 | 7.20; 7.84 | 6.14; 7.17 | 5.02; 5.92 |
+| The median of each machine's p99 over its own limit | 1 | 2.66; 2.69 | 2.45; 2.35 | 2.00; 2.02 |
+| The fleet's p99, ms, which crowded hosts set | 6.4; 9.0 | 22; 28 | 22; 30 | 23; 24 |
+| Edges that lost under 1% of their core: the median one's p99, ms | 1.59; 1.70 | 4.16; 4.22 | 3.74; 3.68 | 3.36; 3.21 |
+| Those of them over 5 ms | 0 of 180; 0 of 144 | 36 of 137; 43 of 128 | 27 of 136; 15 of 96 | 26 of 177; 12 of 103 |
+| For a Reserve: CPU, µs | 305; 306 | 1,487; 1,511 | 1,081; 1,134 | 1,020; 1,053 |
+| Context switches | 5.5; 5.4 | 45; 45 | 25; 24 | 21; 21 |
+| Flushes | 1.6; 1.6 | 5.9; 5.9 | 3.8; 3.7 | 2.1; 2.1 |
+| Packets, with the tunnel's own | 0.0; 0.3 | 12.6; 12.6 | 15.8; 15.2 | 15.7; 15.6 |
+| A refill's p50 and p99, ms | | 7.8, 31; 8.4, 37 | 8.1, 43; 9.3, 45 | 6.7, 37; 7.8, 62 |
+| False rejects a million | | 605; 650 | 617; 855 | 562; 576 |
+
+**The gain is far smaller than one large machine had shown.** There the stadium's p99 fell by a third and its CPU by half. Here the CPU fell by a quarter and the p99 by a tenth, and the typical request is no faster.
+A commit became 0.2 ms shorter, but a request spends as long in the edge as before. Packets rose by a quarter, since each frame now leaves at once where some used to share a write.
+
+Refills' tails are longer than 0.8.0's, although a steward's commit is a third shorter. The steward machines lost more to their hosts in those runs, 13% and 15% against 8% and 11%, so these runs cannot say whether the build is to blame.
+
+At 250,000 reserves a second the median edge had a p99 of 9.5 ms, and at 500,000 of 21 ms. At that rate the three busiest edges fell 0.1 to 1.1 s behind, so **the first thing to break is unchanged.**
+With the outage, which kills 49 nodes and cuts one more off, no call failed at a healthy edge. The survivors' p99 was 20 ms, as in the whole run, and the edge that was cut off had 6.1 ms.
+
+## What stands in the way
+
+That left a question which one large machine could not answer: what does a one-core edge spend its time on now? Thirty such machines and five steward machines ran `evening` with `--edges 30 --links 300 --seed 22 --rate 6000 --skew 0`, on 33a20ba7.
+
+A profile of six of them is flat. The thread that writes and syncs has 29% of the edge's time. Sending copies has 9% and reading others' 8%, taking a request 13%, and Go's scheduler 9%. No function of ours has 1% by itself.
+
+So parts were taken away, one at a time, by `experiments/lanes/copies-off-the-path.patch`. Those builds are unsafe, and only bound what could be gained. Each ran twice for 8 s, by turns. The figures are the median edge's.
+
+| | p50, ms | p99, ms | The edge's CPU for a Reserve, µs | The tunnel, in % of the core |
+| --- | --- | --- | --- | --- |
+| As shipped | 1.92; 2.14 | 7.8; 11.1 | 1,230; 1,348 | 12 |
+| Copies leave 0.5 ms after the answers | 1.87; 1.90 | 9.3; 11.3 | 1,392; 1,361 | 12 |
+| One sync, with `trust_sync` | 1.73; 1.60 | 7.3; 7.2 | 1,233; 1,276 | 12 |
+| No copies | 1.38; 1.38 | 5.3; 5.2 | 1,108; 1,071 | 4.6 |
+| No copies, and one sync | 1.19; 1.11 | 5.3; 5.1 | 1,063; 1,029 | 4.6 |
+| The bare server | 0.82; 0.78 | 4.5; 3.9 | 453; 407 | 0.9 |
+
+The typical request is 1.2 ms above the limit. **The two prompt copies are half of that.** The second sync is a quarter, and everything else that an edge does is the other quarter.
+
+- **My guess was wrong** that the copies cost most by leaving before the answer. Sending them afterwards gains almost nothing. Their cost is the packets, out and in. The tunnel needs about 0.4 ms of the core for each Reserve's copies, at a higher priority than the edge, whenever they come.
+- **That cost belongs largely to these machines.** A network card would take some microseconds for a packet, and we had none to measure. With no copies the typical request is within twice the limit.
+- **Fewer packets would weaken a promise.** A lost disk loses only what was one trip from its backups, and that takes two packets for each frame. 0.7.0 sent a twentieth as many, and lost 100 ms.
+
+So the aim of twice the limit is missed by default, at 2.4 for the p99 and 2.6 for the p50, and just met for the p99 with `trust_sync`. The aim of 1.25 is out of reach on such machines while both copies are prompt.
+What is left to try is in this order: datagrams, which need no acknowledgements and would save about 30% of the packets; backups on the steward machines, which would spare an edge the packets that come in;
+and a first sync that [shares the last commit's second](one-journal.md#the-second-sync).
