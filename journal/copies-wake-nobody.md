@@ -64,12 +64,13 @@ The last row is the price. A backup's process that crashes loses what it had not
 
 That makes a released promise weaker. 0.8.0 promised one trip, and excepted only what a backup that lost power was syncing. A crash is now an exception too, and no lane can avoid that, since a process's sockets die with it.
 
-A model tester added more faults, at 1,000 reserves a second on a line with no delay, on a busy machine. Each strikes both backups.
+A model tester added more faults, at 1,000 reserves a second on a busy machine. The line has no delay unless a row says so. Each strikes both backups.
 
 | The backups | Trials | The oldest lost admit: 0.8.0 | With lanes |
 | --- | --- | --- | --- |
 | Lost power in the same instant, each on ext4 in a file in memory | 21 | 2.1 ms | 3.1 ms |
 | Hung for the last 3 s, so that their sockets filled | 2 | 2.7 s | 2.3 s |
+| Running or paused, across a line of 20 ms with 15 ms of jitter | 5 each | None | None |
 | Stopped cleanly in the same instant | 1 | None | None |
 | Restarted, resumed, cut off or out of disk space shortly before | 1 each | 0.2 ms | None |
 | The busiest connections reset, or silently dropped | 2 each | None | None |
