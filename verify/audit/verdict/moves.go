@@ -141,7 +141,7 @@ func (j *judge) checkRoutes(s story) {
 		extended := op.Call == history.Extend && seen.after != nil && op.Got.Stranded && op.Got.Expires > j.know(s, op).ceiling+rounding
 		switch {
 		case seen.wrong != "":
-		case extended && j.awaitsRoom(op):
+		case extended && (j.awaitsRoom(op) || j.lostRace(op)):
 		case op.Got.Stranded && (op.First || extended):
 			seen.wrong, seen.why = WrongMove, "was granted on a link that the edge knows it must leave"
 		case sure && op.Got.Renamed != slices.Contains(seen.links, now.plan.Renamed):
@@ -172,6 +172,20 @@ func (j *judge) awaitsRoom(op *history.Op) bool {
 	return op.Got.Class == history.Middle && slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
 		return f.Kind == history.LinkDown && f.Start < op.Done && slices.Contains(j.linksOf(op), f.Link) && slices.ContainsFunc(j.lesserOn(j.Network.Protect[op.Got.Path]), func(o *history.Op) bool {
 			return o.Sent < op.Done && op.Sent < o.Got.Expires+recovery && op.Sent < j.heardBy(f.Began, op.Edge)+2*o.TTL
+		})
+	})
+}
+
+// lostRace reports whether a plan has only just sent an urgent reservation to a link on which its edge finds no room for the class Ordinary.
+// Edges do not wait for each other, so others may have moved that class there first.
+func (j *judge) lostRace(op *history.Op) bool {
+	return op.Got.Class == history.Urgent && slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
+		if f.Kind != history.Replanned || f.Start > op.Done || op.Sent > f.Ended+recovery {
+			return false
+		}
+		return slices.ContainsFunc(j.byEdge[op.Edge], func(o *history.Op) bool {
+			isFull := o.Reason == "REASON_LINK_FULL" && o.Done > f.Start && o.Sent < op.Done
+			return isFull && slices.Contains(f.Plan.Route(op.Edge, op.Got.Path), o.Link) && !slices.Contains(j.linksOf(op), o.Link)
 		})
 	})
 }
