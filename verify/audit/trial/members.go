@@ -44,7 +44,7 @@ var bare = []Trial{
 		late := slices.DeleteFunc(s.network.Members("all"), func(edge string) bool { return slices.Contains(voters, edge) })[:2]
 		s.stop("stop, keep a copy", late[1], s.do("copy", late[1]))
 		s.wait(3)
-		lost := s.lostWith(voters[:3])
+		lost := s.lostWith(slices.Concat(voters[:3], late[1:])) // A member that is put back has no vote either.
 		restart := s.untilCalled(late, func(edge string, meanwhile func()) {
 			switch {
 			case edge == late[1]:
