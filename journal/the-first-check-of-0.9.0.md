@@ -60,6 +60,18 @@ Once a fence has been shown, a listing without it now counts as its end, so one 
 
 A run of `dark-backups` had 37 reads go unanswered in settled time. That was [a fault of the product](bugs/a-neighbours-slow-reply-passed-for-time-gained.md), and the audit stays as it was.
 
+### After the journal, lanes, Ensure and going on alone
+
+The trials ran two at a time on four shared cores, so none met 5 ms. Each call that took over a second or timed out, in the 16 trials where that was looked at, had a stall of the bare process beside it. These were the other findings.
+
+| Trial | It showed | Cause |
+| --- | --- | --- |
+| `medley` | `wrong-gate`: a live viewer got a 403. | The audit. The gateway had found the edge silent, and since 0.8.0 that is a 403 with `Retry-After`. The audit still looked for a 503. It now counts that 403 as no answer, and a 503 as wrong. |
+| `night` | `wrong-move`: two urgent calls were extended where they lay, a second after a reroute. | The audit. Other edges had filled the detour with the lesser class, and the manual allows such an extension. The audit knew it only for `link-down` and the middle class. It now accepts it for 2 s, and only if the edge has found that link full. |
+| `latecomers` | `fence end` failed, since a steward had no leader. | The script. It wiped two of that steward's members and put back a third, but counted only the wiped ones when it chose what to refound. |
+| `exports` | `unconfirmed`: one repeat was put off, 2.4 s after a lost disk. | The link's leader had changed some 30 ms before, with no fault but the crowding, and the edge's quota there fell by 150 Mbps. The audit is unchanged, and still calls that a violation. |
+| `alone` | `revived`, five times. | The load was so starved that its calls took up to 30 s, so it retried ids over a minute after their expiries. The audit counts that minute from the read that first missed the id, which holds only if the load keeps its pace. It is unchanged. |
+
 ## Tests that passed without their fixes
 
 When reads stopped confirming, eight tests were changed to confirm with a renewal. They all passed, and looked as strict. A second model tester then took out the line of the product that each older test had been written for.
