@@ -100,7 +100,7 @@ class Box:
             expiry = datetime.datetime.fromisoformat(held["expiresAt"]).timestamp()
             most = self.until + (expiry - self.expiry) * 1.001 if self.until and expiry >= self.expiry else float("inf")
             self.until, self.expiry = min(sent + float(answer["expiresIn"].rstrip("s")), most), expiry
-        elif held or answer.get("outdated") or answer.get("code") in ("already_exists", "failed_precondition"):
+        elif held or answer.get("outdated") or answer.get("code") in ("already_exists", "failed_precondition", "data_loss"):
             self.until = 0  # Somebody else has changed or ended it, or the edge has lost a change with its disk.
         return answer
 

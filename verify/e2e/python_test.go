@@ -150,7 +150,7 @@ func TestThePythonCallerStopsAtOnceWhenItsIDHasOtherTerms(t *testing.T) {
 	t.Parallel()
 	for _, renewal := range []string{
 		pythonAnswer("standing", 500, 1000, "60s"), pythonAnswer("admitted", 500, 1000, "60s"),
-		`{"outdated":true,"sequence":"9999999999999"}`, `{"code":"already_exists"}`, `{"code":"failed_precondition"}`,
+		`{"outdated":true,"sequence":"9999999999999"}`, `{"code":"already_exists"}`, `{"code":"failed_precondition"}`, `{"code":"data_loss"}`,
 	} {
 		if calls := runPythonAgainst(t, pythonAnswer("admitted", 8000, 0, "3s"), renewal); len(calls) != 2 || calls[0] != calls[1] {
 			t.Errorf("with %s, it made the calls %q", renewal, calls)
