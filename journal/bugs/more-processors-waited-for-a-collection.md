@@ -2,7 +2,7 @@
 
 **Found by** a model tester, who looked for calls that may block within a step, and read how Go changes its number of processors. It was never released.
 
-**How it showed.** In a test, a step went on only after the collection had ended, five times of five. With 3,500 open connections, an edge on one core had a longest answer of 23 to 88 ms in twelve runs, with a median of 67.
+**How it showed.** In a test, a step went on only after the collection had ended, five times of five. With 3,500 open connections, an edge on one core had a longest answer of 23 to 88 ms in twelve runs, with a median of 59.
 
 **Cause.** An edge [keeps to one processor](../one-processor.md) until it has used 70% of a core for 20 ms. The step that saw this asked Go for the others, with the node's lock held.
 Go makes that change only between collections, and a long collection is just what makes a quiet edge use a whole core. So the step waited for the rest of it, and so did every request.
