@@ -22,6 +22,10 @@ type Search struct {
 	probe   time.Duration
 	now     unit.Mono // It is the time of the last Flush or Receive.
 
+	// OwnWentOn says that the disk's own log has answered calls past the end that Choose is given. What a stalled stop
+	// has shipped without the disk was never answered, so a copy must then outrank that end by what the disk had synced.
+	OwnWentOn bool
+
 	choosing bool
 	best     unit.Mark // The highest whole log that is known ends here, the disk's own included.
 	fetch    *fetcher  // It gets that log, unless that is the disk's own.
@@ -123,7 +127,7 @@ func (s *Search) Choose(own unit.Mark) (c Copy, done bool) {
 	s.choosing, s.best = true, own
 	consider := func(among func(*source) bool) {
 		for _, b := range s.sources {
-			if b.said != nil && s.counts(b) && among(b) && b.said.Whole.Compare(s.best) > 0 {
+			if b.said != nil && s.counts(b) && among(b) && b.said.Whole.Compare(s.best) > 0 && (!s.OwnWentOn || b.said.Heard.Compare(own) > 0) {
 				s.best = b.said.Whole
 			}
 		}

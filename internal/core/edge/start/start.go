@@ -303,7 +303,9 @@ func (m *Machine) crossExamine(v Verdict, log *record.State) Verdict {
 func (m *Machine) choose() phase {
 	best, final := backup.Copy{}, true
 	if m.search != nil {
-		best, final = m.search.Choose(m.c.Own.State.Lineage.Numbered())
+		own := m.c.Own.State.Lineage
+		m.search.OwnWentOn = own.Alone() > 0
+		best, final = m.search.Choose(own.Numbered())
 	}
 	switch {
 	case best.Frames == nil:

@@ -55,7 +55,7 @@ func (c *Checker) followRun(p *process) {
 		}
 	}
 	p.run, e.newest = now.Run, max(e.newest, now.Number)
-	if p.view.Stage == view.Alone && p.view.Run == 0 { // Its verdict is still to come.
+	if p.view.Run == 0 && now.Number != 0 { // It has gone on alone, so its verdict is still to come, even if it has been closed since.
 		return
 	}
 	if had := c.excuses[p.machine]; had != nil && e.runs[now.Run].serial >= had.runs && p.view.Saved.Pos > p.view.From.Pos && now.Number == e.newest {

@@ -12,6 +12,7 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/world"
 )
 
 // These stories of going on alone have quiet edges, long blackouts, and faults in the middle of a heal.
@@ -271,4 +272,42 @@ func TestAnEdgeGoesOnAloneOnlyOnceTheUpgradeIsFinished(t *testing.T) {
 		c.expectToDecide()
 		c.expectToRejoin()
 	}, func(s *stage) { s.FoundAt(plan.GrowthFeatures - 1) })
+}
+
+// The stop refills a backup from memory, so that copy ends past the last numbered run on the disk.
+func TestWhatAStalledStopShippedOutranksNothingThatWasAnsweredAlone(t *testing.T) {
+	atOutpost(t, plan.TrustAlways, func(c *outpost) {
+		backup := c.Plan().Nodes[c.id].Backups[0]
+		c.m.Disk.SetHealth(world.Stalled)
+		synced := c.m.Disk.Image()
+		c.AskOn(c.m, c.small(), func(*call.Answer) {})
+		c.wipe(backup)
+		c.Start(backup)
+		c.Run(time.Second)
+		c.stop(c.id)
+		c.cutOff()
+		c.m.PowerOff()
+		c.m.Disk.SetHealth(world.Healthy)
+		c.m.Disk.RollBack(synced)
+		c.reboot(0)
+		admitted := c.small()
+		c.obtain(tick, "it admits", c.id, admitted)
+		c.refoundAll(c.id)
+		c.HealAll()
+		c.within(10*time.Second, "the edge breaks", c.inStage(c.id, view.InDoubt))
+		c.expectOutcome(c.id, call.Request{Op: call.Get, ID: admitted.ID}, call.OK)
+	})
+}
+
+func TestACleanStopVouchesForNoBootThatWentBeforeItAlone(t *testing.T) {
+	atOutpost(t, plan.TrustAlways, func(c *outpost) {
+		c.cutOff()
+		c.reboot(time.Second)
+		c.stop(c.id)
+		c.propose(c.edited(func(net *topology.Topology) { net.Edges[c.id].TrustDisk = plan.TrustNever }))
+		c.Run(time.Second)
+		c.HealAll()
+		c.StartOn(c.m)
+		c.within(10*time.Second, "the edge breaks", c.inStage(c.id, view.InDoubt))
+	})
 }
