@@ -29,7 +29,7 @@ func (d *downtime) read(r Reading, now unit.Mono) {
 			continue
 		}
 		length := r.Shows.Sub(s.Reading.Shows)
-		measure := span{s.At.Add(length) - unit.Time(now), length}
+		measure := span{s.At.Add(s.Deducted+length) - unit.Time(now), length}
 		if measure.origin > d.furthest.origin {
 			d.furthest = measure
 		}

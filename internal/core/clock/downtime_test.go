@@ -28,7 +28,7 @@ func TestABatteryClockGivesTheTimeOnlyIfItCanHaveRunThroughTheDowntime(t *testin
 			k := New(now, lastWrite, rand.New(rand.NewPCG(1, 1)))
 			k.SetPeers([]unit.NodeID{1, 2})
 			k.SetStopwatch(7)
-			k.TakeLog(Account{Reaches: lastWrite, Sightings: []Sighting{{Reading{battery, unit.Mono(c.showed)}, lastWrite}}}, false)
+			k.TakeLog(Account{Reaches: lastWrite, Sightings: []Sighting{{Reading: Reading{battery, unit.Mono(c.showed)}, At: lastWrite}}}, false)
 			k.ReadBattery(c.showed+c.counted, now.Mono)
 			k.Reckon(lease)
 			behind, measured := k.Behind()
@@ -39,5 +39,21 @@ func TestABatteryClockGivesTheTimeOnlyIfItCanHaveRunThroughTheDowntime(t *testin
 				t.Errorf("it has counted %v, and may be behind by %v", k.Now().Sub(lastWrite), behind)
 			}
 		})
+	}
+}
+
+// A late measure has just shortened a leap, and so has lowered the sightings that the log then got.
+func TestWhatASightingHasGivenUpStillCountsAgainstALease(t *testing.T) {
+	lastWrite := unit.TimeOf(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))
+	logged := tape{sightings: []Sighting{{Reading: Reading{battery, unit.Mono(lastWrite)}, At: lastWrite}}}
+	logged.deduct(time.Minute)
+	now := unit.Instant{Wall: lastWrite, Mono: unit.Mono(time.Second)}
+	k := New(now, lastWrite, rand.New(rand.NewPCG(1, 1)))
+	k.SetPeers([]unit.NodeID{1, 2})
+	k.SetStopwatch(7)
+	k.TakeLog(Account{Reaches: lastWrite, Sightings: logged.sightings}, false)
+	k.ReadBattery(time.Duration(lastWrite)+5*time.Minute, now.Mono)
+	if k.Reckon(10 * time.Minute); k.Now().Sub(lastWrite) != 5*time.Minute {
+		t.Errorf("of five minutes it has counted %v", k.Now().Sub(lastWrite))
 	}
 }

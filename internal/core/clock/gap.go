@@ -157,7 +157,7 @@ func (k *Count) sight(r Reading, at unit.Time) {
 	if r.Stopwatch == k.own {
 		return
 	}
-	if isNew := k.since.sight(Sighting{r, at.Add(-k.ahead)}); isNew {
+	if isNew := k.since.sight(Sighting{Reading: r, At: at.Add(-k.ahead)}); isNew {
 		k.changes++
 	}
 }
@@ -168,7 +168,7 @@ func (k *Count) sightings(now moment) []Sighting {
 	if k.gap != nil && k.gap.open {
 		others = k.gap.sightings[max(0, len(k.gap.sightings)-mostSightings):]
 	}
-	return append(slices.Clone(others), Sighting{Reading{k.own, now.mono}, now.time.Add(-k.ahead)})
+	return append(slices.Clone(others), Sighting{Reading: Reading{k.own, now.mono}, At: now.time.Add(-k.ahead)})
 }
 
 // Forget drops the uncounted time that can delay nothing any more, given that the true time is past a point and nothing lasts longer than most.

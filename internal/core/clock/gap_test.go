@@ -16,7 +16,7 @@ const (
 func after(d time.Duration) moment { return moment{time: noon.Add(d)} }
 
 // logAtNoon ends at noon, when a peer's stopwatch showed a minute.
-var logAtNoon = Account{Reaches: noon, Sightings: []Sighting{{Reading{peerStopwatch, unit.Mono(time.Minute)}, noon}}}
+var logAtNoon = Account{Reaches: noon, Sightings: []Sighting{{Reading: Reading{peerStopwatch, unit.Mono(time.Minute)}, At: noon}}}
 
 func peerAfter(d time.Duration) Reading { return Reading{peerStopwatch, unit.Mono(time.Minute + d)} }
 

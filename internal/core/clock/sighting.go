@@ -18,6 +18,8 @@ type Reading struct {
 type Sighting struct {
 	Reading Reading   `pb:"1" since:"8"`
 	At      unit.Time `pb:"2" since:"8"`
+
+	Deducted time.Duration `pb:"3" since:"8"` // At has been lowered by so much, lest an expiry count it twice. A lease must still count it.
 }
 
 // mostSightings leaves room for the peers' stopwatches, two steward machines', the battery clock and a stand-in's.
@@ -59,7 +61,8 @@ func (t *tape) read(r Reading, now unit.Mono) {
 // deduct has the sightings so far measure that much less.
 func (t *tape) deduct(d time.Duration) {
 	for i := range t.sightings {
-		t.sightings[i].At = t.sightings[i].At.Add(-d)
+		s := &t.sightings[i]
+		s.At, s.Deducted = s.At.Add(-d), s.Deducted+d
 	}
 	if t.counted != 0 {
 		t.counted = t.counted.Add(-d)
