@@ -247,6 +247,7 @@ An entry that is **superseded** describes a design that is gone. One that is **p
 - [A second reading of the replaced cases](second-reading-of-the-cases.md)
 - [A second reading of the checkers](second-reading-of-the-checkers.md)
 - [The checks that had been weakened](the-weakened-checks.md)
+- [A second reading of routine steps, and of the planted bugs](second-reading-of-routine-steps.md)
 - [A second reading of the rebuild's tests](second-reading-of-the-rebuild.md)
 - [A second reading of the front door's tests](second-reading-of-the-front-door.md)
 - [The audit of continue or break](audit-of-continue-or-break.md)

@@ -183,6 +183,7 @@ A story is listed once, under the subject of its title.
 - [An edge died when the reader of its log went away](log-reader-ends-edge.md)
 - [An edge that had filled its own disk never admitted again](full-disk-wedges-log.md)
 - [An edge that is restarted cleanly while cut off admits nothing (open)](clean-restart-while-cut-off.md)
+- [An edge whose home had overruled it went on alone again and again](an-overruled-edge-went-on-alone-again.md)
 - [An expiry during a restart in doubt could be regained](expiry-in-a-restart-stays-unsure.md)
 - [An unused bad block kept a node down](an-unused-bad-block-kept-a-node-down.md)
 - [Each failed write cost a segment](each-failed-write-cost-a-segment.md)
