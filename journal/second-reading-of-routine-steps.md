@@ -43,4 +43,4 @@ So the first two were always rare, and any change to the core draws their seeds 
 
 Those three, and four more that took over 100 seeds, are now caught by stories. The suite no longer shows that chaos can find them. One hunt of 132 seeds was left.
 
-Each hunt also waited for the seeds that were under way when it had its catch. It now ends at once. That gain was not measured by itself.
+Each hunt also waited for the seeds that were under way when it had its catch. It now ends at once, and at any name that the test accepts, where it used to go on past the graver ones. Neither gain was measured by itself.

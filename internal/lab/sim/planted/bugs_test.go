@@ -36,10 +36,10 @@ const (
 
 func (b *bug) hunted() bool { return b.script == byChaos || b.script == byTails }
 
-// caughtIn returns the line that names the bug's violation, or nil. Where unbacked quota is so much
+// names lists the violations that count as catching the bug, with bars between. Where unbacked quota is so much
 // that it exceeds the link too, the checker gives that graver name. Two leaders may first show as a
 // grant that one of their ledgers lacks.
-func (b *bug) caughtIn(out []byte) []byte {
+func (b *bug) names() string {
 	names := string(b.want)
 	switch {
 	case b.want == check.UnbackedQuota:
@@ -47,7 +47,12 @@ func (b *bug) caughtIn(out []byte) []byte {
 	case b.want == check.LedgersDiffer && b.script != byChaos:
 		names += "|" + string(check.UnbackedQuota)
 	}
-	return regexp.MustCompile(` (` + names + `) at \d.*`).Find(out)
+	return names
+}
+
+// caughtIn returns the line that names the bug's violation, or nil.
+func (b *bug) caughtIn(out []byte) []byte {
+	return regexp.MustCompile(` (` + b.names() + `) at \d.*`).Find(out)
 }
 
 var bugs = slices.Concat(aloneBugs, ensureBugs, outageBugs, shortBugs, escrowBugs, recoveryBugs, witnessBugs, refoundingBugs, memberBugs,
@@ -94,7 +99,7 @@ func TestEachPlantedBugIsCaughtByName(t *testing.T) {
 			case !b.hunted():
 				cmd = exec.CommandContext(t.Context(), scripts, "-test.run", "^"+b.script+"$", "-test.failfast")
 			default:
-				cmd = exec.CommandContext(t.Context(), hunt, "-want", string(b.want), "-seeds", fmt.Sprint(*maxSeeds), fmt.Sprint("-tails=", b.script == byTails))
+				cmd = exec.CommandContext(t.Context(), hunt, "-want", b.names(), "-seeds", fmt.Sprint(*maxSeeds), fmt.Sprint("-tails=", b.script == byTails))
 			}
 			cmd.Env = append(os.Environ(), "PLANTED="+b.name)
 			out, _ := cmd.CombinedOutput() // What it prints shows more than how it exits.

@@ -8,13 +8,15 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"slices"
+	"strings"
 
 	"headroom/internal/lab/sim/chaos"
 	"headroom/internal/lab/sim/check"
 )
 
 func main() {
-	want := flag.String("want", "", "the violation to stop at")
+	want := flag.String("want", "", "the violations to stop at, with bars between")
 	seeds := flag.Uint64("seeds", 0, "how many seeds to try")
 	tails := flag.Bool("tails", false, "skip the seeds that do not set out to lose tails")
 	flag.Parse()
@@ -37,7 +39,7 @@ func main() {
 		if seen[v.Name]++; seen[v.Name] == 1 {
 			fmt.Printf("seed %d: %v\n", o.Seed, v)
 		}
-		if string(v.Name) == *want {
+		if slices.Contains(strings.Split(*want, "|"), string(v.Name)) {
 			finish(true) // The seeds that are under way may take seconds yet.
 		}
 	})
