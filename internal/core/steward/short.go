@@ -1,16 +1,25 @@
 package steward
 
 import (
+	"time"
+
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/wire"
 )
 
 // This file is the leader's part in short_ttl. ledger/short.go has the rules.
 
+// A raise that is asked for ahead of need waits so long for others to share its entry.
+const raiseWait = 20 * time.Millisecond
+
 // hearAllowance records what an edge has made of its allowance. It may spend a raise once a line has told it of that.
 func (l *leader) hearAllowance(s *session, t *allocation, a *ledger.Account, line *wire.ReportLine) {
 	was := a.Total(line.Link).Long
-	if line.Long.Raised > was.Raised && !l.withholds(s.node) && l.do(ledger.Op{Allow: &ledger.Transfer{Caller: s.caller, Link: line.Link, Total: line.Long.Raised}}) {
+	wait := raiseWait
+	if line.Urgent {
+		wait = 0
+	}
+	if line.Long.Raised > was.Raised && !l.withholds(s.node) && l.doWithin(ledger.Op{Allow: &ledger.Transfer{Caller: s.caller, Link: line.Link, Total: line.Long.Raised}}, wait) {
 		l.mention(t.holder(s), false)
 	}
 	if line.Long.Lowered > was.Lowered {

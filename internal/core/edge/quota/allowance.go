@@ -148,11 +148,19 @@ func (q *Accounts) reviewAllowance(now unit.Mono, s *Share) unit.Mono {
 	switch {
 	case has < use+band.least:
 		l.asked = l.wanted().Raised + use + band.high - has
-		s.mention(false)
-		a.urgent = true // The line is not, since it asks for no quota.
+		s.mention(l.margin.refused.this > 0) // The steward lets the raise wait a little, unless some caller waits for it.
+		a.urgent = true
 	case idle <= band.loose, l.asked > l.totals.Raised, a.soon.at >= a.horizon:
 	case now < l.margin.trimmedAt.Add(pause):
 		next = min(next, l.margin.trimmedAt.Add(pause))
+	case a.end.Silent(now): // The steward would go on holding what the edge gave up.
+		next = min(next, now.Add(trimPause))
+	case idle > band.most && now > a.soon.heardAt.Add(trimPause): // So it would if a cut has just begun.
+		if now > a.soon.calledAt.Add(trimPause) {
+			s.mention(false)
+			a.urgent, a.soon.calledAt = true, now
+		}
+		next = min(next, now.Add(RetrySoon))
 	default:
 		l.totals.Lowered += has - use - band.low
 		q.logFirst(s)
@@ -171,6 +179,9 @@ type shortHorizon struct {
 	until   unit.Time
 	lastsTo unit.Mono
 	sorted  bool // Whatever outlasts it is counted as long.
+
+	heardAt  unit.Mono // The last statement came then.
+	calledAt unit.Mono // The edge last asked for one then, in order to lower an allowance.
 }
 
 func (h *shortHorizon) hear(until unit.Time, asked unit.Mono, left time.Duration) {

@@ -25,6 +25,7 @@ func (q *Accounts) hearHorizon(a *account, m *wire.Statement) {
 	asked := max(p.checkInAt, a.end.AskedAt())
 	p.until, p.lastsTo = max(p.until, m.Horizon), max(p.lastsTo, asked.Add(left))
 	a.soon.hear(m.Soon, asked, m.SoonLasts)
+	a.soon.heardAt = q.clock.Mono()
 	q.followHorizon(a)
 }
 

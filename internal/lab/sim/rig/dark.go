@@ -21,8 +21,9 @@ func (c *Cluster) ExpectRoomOfDark(edge unit.NodeID, link unit.LinkID, long unit
 	if len(p.Classes) > 0 {
 		r.Class, capacity = p.Classes[0].Name, p.ClassLimits(link)[0]
 	}
-	if len(p.Limits) > 0 { // The edges in touch keep up to so much ready for important classes, whether or not any is dark.
-		capacity -= p.Links[link].Capacity / 25
+	if len(p.Limits) > 0 { // The edges keep 2% ready for important classes, whether or not any is dark, or two calls of each band within 4%.
+		whole, calls := p.Links[link].Capacity, unit.Kbps(128*len(p.Links[link].Sharers)*(len(p.Classes)-1))
+		capacity -= min(max(whole/50, calls), whole/25)
 	}
 	served := c.Await(p.ShortTTL+p.Lease+darkGrace, fillTick, func() bool {
 		for range 20 {

@@ -11,6 +11,7 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
 )
@@ -230,4 +231,109 @@ func TestSteadyFilmsAreAdmittedAtTheirFirstTry(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The link's allowance has room, since an important class's film has just ended. The limit's has none.
+func TestAFilmNeedsTheAllowanceOfItsClassLimit(t *testing.T) {
+	net := func() *topology.Topology {
+		net := shortNetwork()
+		net.Classes = []plan.Class{{Name: "voice", UpTo: plan.Whole}, {Name: "tv", UpTo: 80 * plan.Percent}}
+		return net
+	}
+	scriptOn(t, net, 1, func(s *stage) {
+		edge := s.bystander()
+		session := s.OpenSession(edge, s.request("home", unit.Gbps, shortTTL))
+		important := s.request("home", 2*unit.Gbps, filmTTL/2)
+		important.Class = "voice"
+		s.obtain(time.Second, "an important film", edge, important)
+		s.Run(3 * time.Second)
+		s.Isolate([]unit.NodeID{edge})
+		s.Run(1500 * time.Millisecond)
+		s.ask(edge, call.Request{Op: call.Release, ID: important.ID})
+		if a := s.ask(edge, call.Request{Op: call.Extend, ID: session.ID, TTL: filmTTL / 2}); a.Outcome != call.Rejected || a.Class != "tv" {
+			s.failf(check.Outlasts, "a session's renewal into a film gets %+v", a)
+		}
+	})
+}
+
+// The edge has the quota for each change, and a group's stream flows already.
+func TestACutOffEdgeRaisesNoFilmPastItsAllowance(t *testing.T) {
+	shortScript(t, func(s *stage) {
+		edge := s.bystander()
+		viewer := s.request("home", 2*unit.Gbps, shortTTL)
+		viewer.Group = "news"
+		s.OpenSession(edge, viewer)
+		member, single := s.request("home", film, filmTTL/2), s.request("home", film, filmTTL/2)
+		member.Group = viewer.Group
+		spare := s.OpenSession(edge, s.request("home", 2*unit.Gbps, shortTTL))
+		ensured := s.request("home", unit.Gbps, shortTTL)
+		s.obtain(time.Second, "a long member", edge, member)
+		s.obtain(time.Second, "a film", edge, single)
+		s.Run(3 * time.Second)
+		ensured.Op, ensured.Sequence = call.Ensure, 1
+		s.obtain(time.Second, "a session", edge, ensured)
+		s.Isolate([]unit.NodeID{edge})
+		s.HangUp(spare) // This leaves slack.
+		s.Run(10 * time.Millisecond)
+		ensured.Sequence, ensured.TTL = 2, filmTTL/2
+		for _, r := range []call.Request{
+			{Op: call.Modify, ID: member.ID, Rate: unit.Gbps},
+			{Op: call.Modify, ID: single.ID, Rate: unit.Gbps},
+			{Op: call.Modify, ID: single.ID, Rate: unit.Gbps, Group: viewer.Group},
+			ensured, ensured,
+		} {
+			if a := s.ask(edge, r); a.Outcome != call.Rejected {
+				s.failf(check.Outlasts, "%+v gets %+v", r, a)
+			}
+			var answer *call.Answer
+			s.AskAtomically(s.Machines[edge], []call.Request{s.request("home", film, shortTTL), r}, 0, func(a *call.Answer) { answer = a })
+			s.within(time.Second, "a batch is answered", func() bool { return answer != nil })
+			if answer.Outcome != call.Rejected {
+				s.failf(check.Outlasts, "in a batch, %+v gets %+v", r, answer)
+			}
+		}
+		s.expectOutcome(edge, call.Request{Op: call.Modify, ID: single.ID, Rate: film / 2}, call.OK)
+	})
+}
+
+// After the leap its stated expiry is within the short horizon, and it has most of its ttl to run.
+func TestALeapOfAllClocksMakesNoFilmShort(t *testing.T) {
+	atShortOutpost(t, func(c *outpost) {
+		large := c.request("out", 2*unit.Gbps, time.Minute)
+		c.obtain(time.Second, "a large film", c.id, large)
+		for _, m := range c.Machines {
+			m.Clock.Step = 45 * time.Second
+		}
+		c.Run(12 * time.Second)
+		c.m.Kill() // The next process sorts its book again.
+		c.StartOn(c.m)
+		c.Run(4 * time.Second)
+		for _, h := range c.Books(core).Holders {
+			if h.Node == c.id && h.Quota-h.Brief < large.Rate {
+				c.failf(check.Outlasts, "a short deadline would leave too little of %+v", h)
+			}
+		}
+	})
+}
+
+// Its steward cannot hear of a lower allowance, and holds the old one in any case.
+func TestACutOffEdgeGivesAnEndedFilmsRoomToTheNext(t *testing.T) {
+	scriptOn(t, shortOutposts(10*time.Second, time.Minute), 2, func(s *stage) {
+		c, large := s.outpost(), s.request("out", 2*unit.Gbps, outpostTTL)
+		s.obtain(time.Second, "a large film", c.id, large)
+		s.Run(3 * time.Second)
+		c.cutOff()
+		s.Run(1500 * time.Millisecond)
+		for range 3 {
+			c.askHere(call.Request{Op: call.Release, ID: large.ID})
+			s.Run(8 * time.Second)
+			large = s.request("out", large.Rate, outpostTTL)
+			s.expectOutcome(c.id, large, call.OK)
+		}
+		c.askHere(call.Request{Op: call.Release, ID: large.ID})
+		s.HealAll()
+		s.within(10*time.Second, "the allowance falls after the cut", func() bool {
+			return !slices.ContainsFunc(s.Books(core).Holders, func(h view.Holder) bool { return h.Quota-h.Brief > capacity/20 })
+		})
+	})
 }
