@@ -126,6 +126,20 @@ The price is that others can miss that 95% by about one film, where fewer than 2
 And if its check-in was taken but not answered, a second short deadline looked like the end of everything. Both now follow the one rule that it goes on as if it had not heard.
 The model had no step for that hearing, and its long horizon was too near for any renewal after a short deadline. With both added it holds, with two stewards too. Taking the new short horizon early, or moving quota meanwhile, overbooks.
 
+**A cut-off edge threw its allowance away.** It lowered it within a second of each film's end, whether or not its steward could hear, and could not raise it again. So in a cut it refused the next film, in room that stayed held for it.
+Quota has always been returned only just after a word from the steward, and a large lowering now waits for one too. A silent steward gets none. A film that ends in the first second of a cut can still lose its allowance.
+
+**A raise need not have an entry of its own.** One that is ahead of need now waits 20 ms for others, unless a caller has been refused. With the runs of [the table above](#what-it-costs), before the change to lowerings:
+
+| Scenario | All messages | Those of Raft | False rejects with no `short_ttl`, then without and with the wait | On links that are not thin |
+| --- | --- | --- | --- | --- |
+| `rings` | +3.5% became +1.8% | +15% became +2.8% | 520, 530, 521 | 0, 4, 5 |
+| `backbone` | +3.5% became +1.4% | +19% became +2.9% | 1,021, 1,086, 1,020 | 0, 0, 1 |
+
+The stewards' syncs were not counted again. With 30 edges fewer raises meet, and Raft's messages still rose by up to 18%. Topping an allowance up whenever a report leaves anyway saved no more than 0.4% of the messages, and was dropped.
+
+**Chaos excused too much.** Where classes have limits, its demand for 95% left out 4% of the link for standbys, although they take 2% of all but tiny links. It now leaves out only that. With nothing left out, 4 of 380 seeds missed, and the worst had 93.8%.
+
 **The log that passed its part** did so by up to 132 KiB without `short_ttl` too, in 6 of 20 runs that began with a smaller batch. The first rejection of a long request had only shifted the frames.
 A compaction noticed that its events had filled their room only in the frame after, and each frame brought another batch of 266 KiB. It now ends in the same frame, and the closest of 60 such runs stayed 309 KiB below.
 
@@ -135,6 +149,6 @@ A compaction noticed that its events had filled their room only in the frame aft
 - An edge that cannot measure its downtime keeps its dead sessions for what they had left. If others have taken that room, its films are not renewed until those end or are released.
 - The allowance is held until the last deadline, even if the films end sooner.
 - An edge that goes dark within 3 s of a long request can keep a larger margin. On its own link that is up to 20%, for 20 s.
-- With class limits, the edges in touch keep up to 4% of a link ready for important classes. That comes off the 95% too.
+- With class limits, the edges in touch keep 2% to 4% of a link ready for important classes. That comes off the 95% too.
 - Long reservations that must move after a fibre cut need allowance on their new links. So an edge that cannot reach those links' steward moves only what its margin covers, whatever its slack.
 - A steward that has lost its majority ends its edges' sessions after `short_ttl + lease`, and not after `max_ttl + lease`.
