@@ -190,13 +190,15 @@ func printRecovery(w io.Writer, e *v1.GetEdgeResponse) {
 }
 
 func shareState(s *v1.Share) string {
-	state := "ok"
+	state, shrinks := "ok", s.ShortHorizon != nil && s.ShortHorizon.AsTime().Before(s.Horizon.AsTime())
 	switch {
 	case s.Down:
 		state = "down: admits and extends nothing"
 	case !s.CheckedIn && s.Horizon == nil: // An edge that goes on alone has a horizon.
 		state = "catching up: admits nothing"
-	case s.CutOff && s.ShortHorizon != nil && s.ShortHorizon.AsTime().Before(s.Horizon.AsTime()):
+	case s.CutOff && shrinks && time.Now().After(s.ShortHorizon.AsTime()):
+		state = "cut off past its short horizon: admits only within its long allowance, to expire by " + moment(s.Horizon)
+	case s.CutOff && shrinks:
 		state = "cut off: admits only from slack, to expire by " + moment(s.ShortHorizon) + ", or within its long allowance by " + moment(s.Horizon)
 	case s.CutOff:
 		state = "cut off: admits only from slack, to expire by " + moment(s.Horizon)
