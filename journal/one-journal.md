@@ -54,7 +54,8 @@ I expected checkpoints in the tail at 6,000 a second, but they do not show. Thes
 | In steps of 64 KiB, with a rest of 1 ms after each | 5.2, 4.9, 4.9, 4.7, 4.9, 5.0 |
 
 A model tester made twelve more runs by turns, before and after its first fixes. Their p99s were 5.9, 5.3, 4.5, 4.6, 4.2 and 4.7 ms before, and 5.6, 5.5, 5.4, 4.5, 4.5 and 4.5 after. So **five of those twelve missed 5 ms**, all among the first six.
-The builds had left 1.2 GB unwritten in the page cache, and it stayed there throughout. Its writeback could explain a first round of 12.5 ms, but that was not tested.
+The builds had left 1.2 GB unwritten in the page cache, and it stayed there throughout. I guessed that its writeback had caused the 12.5 ms. A sync of that much in mid-run did give 279 and 322 ms.
+But with the builds synced first, six runs still gave 8.2, 6.1, 5.5, 5.4, 5.5 and 4.2 ms, in that order. So a fresh machine's first minute is slower for a reason that is not known, and **5 ms at this rate is not reliably met**.
 
 Counts need no quiet machine. These are one run each, at 250 a second, of whole builds. The last column has this release's other changes too.
 
