@@ -72,30 +72,50 @@ func TestEdgesThatLostTheirDisksAdmitBesideTheirFencesWithinTheDeadMinute(t *tes
 }
 
 // On the scenario's own uplinks an edge may be late, but only if each request that it refuses before its first admit would have spent fenced quota.
-func TestOnlyAFullUplinkKeepsAnEdgeFromAdmittingWithinTheDeadMinute(t *testing.T) {
+func TestOnlyFencesKeepAnEdgeFromAdmittingWithinTheDeadMinute(t *testing.T) {
 	t.Parallel()
 	const edge, uplink = 1, 1
-	rec, late := lateComebacks(t, func(w *workload.Workload) { w.Focus = &workload.Focus{Edge: edge, Link: uplink} }) // Its books are then sampled.
+	// Only the focus link's books are sampled, so the run is played again for each link that is asked about.
+	focusedOn := func(link unit.LinkID) (*record.Record, []comeback) {
+		return lateComebacks(t, func(w *workload.Workload) { w.Focus = &workload.Focus{Edge: edge, Link: link} })
+	}
+	rec, late := focusedOn(uplink)
+	runs := map[unit.LinkID]*record.Record{uplink: rec}
 	for _, c := range late {
 		if c.edge != edge || c.admitted == record.Never {
 			t.Fatalf("edge %d started at %v, and first admitted at %v", c.edge, c.start, c.admitted)
 		}
-		var held unit.Kbps // The edge had so much before it started, so a larger fence excuses nothing.
-		for _, s := range rec.LinkSamples {
-			if s.Link == uplink && s.At < c.start {
-				held = s.Silent
+		spendsFence := func(r record.Request, link unit.LinkID) bool {
+			if !rec.Network.Paths[r.Path].Crosses(link) {
+				return false
 			}
+			if runs[link] == nil {
+				var again []comeback
+				if runs[link], again = focusedOn(link); !slices.Equal(again, late) {
+					t.Fatalf("the focus changed the run: %v, and then %v", late, again)
+				}
+			}
+			return silentBefore(runs[link], link, c.start)+surelyLive(rec, link, r.Answered)+r.Rate > rec.Network.Links[link].Capacity
 		}
 		for _, r := range rec.Requests {
-			path := rec.Network.Paths[r.Path]
-			if path.Edge != edge || r.Sent < c.start || r.Sent >= c.admitted || r.Admitted != record.Never {
+			if rec.Network.Paths[r.Path].Edge != edge || r.Sent < c.start || r.Sent >= c.admitted || r.Admitted != record.Never {
 				continue
 			}
-			if live := surelyLive(rec, uplink, r.Answered); !path.Crosses(uplink) || held+live+r.Rate <= rec.Network.Links[uplink].Capacity {
-				t.Fatalf("with %d kbps live beside a fence of %d, it refused %+v", live, held, r)
+			if !spendsFence(r, uplink) && !spendsFence(r, r.Link) {
+				t.Fatalf("with room beside the fences of its uplink and of the link that it named, it refused %+v", r)
 			}
 		}
 	}
+}
+
+// silentBefore is what silent edges held of a link just before a start. A larger fence excuses nothing.
+func silentBefore(rec *record.Record, link unit.LinkID, start time.Duration) (held unit.Kbps) {
+	for _, s := range rec.LinkSamples {
+		if s.Link == link && s.At < start {
+			held = s.Silent
+		}
+	}
+	return held
 }
 
 // surelyLive sums what callers held on a link at some time, by their own record.
