@@ -100,6 +100,8 @@ The other two came from 700 chaos seeds that all kept to these faults, which onl
 - **A break undid what had been answered alone, although the disk was whole.** A stop on a stalled disk refills a backup from memory, so that copy ended one frame past the disk. The edge rebooted, went on alone, and broke at a refounded home. Its log ranked by its last numbered run, and lost to that frame. Such a copy has no answer in it, so against a log that has gone on alone it now counts only as far as the disk had synced.
 - **The downtime came out too short.** A late measure of a leap lowers the sightings, so that no expiry counts that time twice. That is the safe end for an expiry and the wrong one for a lease, and the log had only the lowered ones for up to 10 s. In the seed the battery clock then seemed to have gone back, and the edge admitted nothing. A sighting now keeps what it has given up.
 
+The test with tiny limits found a needless break. A full lineage could forget a run and keep one that had gone on alone under its number, and a backup that had been dark since then seemed to have heard a rival. They are now forgotten together.
+
 The audit's rollback of a trusted disk in a cut had been shortened from 2 s to half a second, so that the witnesses were back in time. That left the edge a second to reconnect, and a slower one goes on alone with the old log, which the judge rightly calls wrong. The trial has its 2 s again, and goes back to a clean stop, which never goes on alone. The simulator has the stories with an open log.
 
 Power losses and crashes at each moment of a start and of a heal, many reboots in one lease, a long idle spell, `Ensure` and a short horizon broke nothing.

@@ -36,12 +36,20 @@ func (l Lineage) Begin(m unit.Mark) Lineage {
 	if m.Incarnation != l.Head().Incarnation {
 		return Lineage{m}
 	}
-	return append(slices.Clone(l[max(0, len(l)-maxRuns+1):]), m)
+	oldest := max(0, len(l)-maxRuns+1)
+	for oldest < len(l) && l.wentAlone(oldest) { // Otherwise it would pass for a rival of the forgotten run whose number it has.
+		oldest++
+	}
+	return append(slices.Clone(l[oldest:]), m)
+}
+
+func (l Lineage) wentAlone(i int) bool {
+	return i > 0 && l[i].Number != 0 && l[i].Number == l[i-1].Number
 }
 
 // Alone counts the runs at the end that have gone on without a number of their own. Each has that of the run before it.
 func (l Lineage) Alone() (runs int) {
-	for i := len(l) - 1; i > 0 && l[i].Number != 0 && l[i].Number == l[i-1].Number; i-- {
+	for i := len(l) - 1; l.wentAlone(i); i-- {
 		runs++
 	}
 	return runs
