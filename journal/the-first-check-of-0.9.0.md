@@ -71,6 +71,22 @@ The trials ran two at a time on four shared cores, so none met 5 ms. Each call t
 | `latecomers` | `fence end` failed, since a steward had no leader. | The script. It wiped two of that steward's members and put back a third, but counted only the wiped ones when it chose what to refound. |
 | `exports` | `unconfirmed`: one repeat was put off, 2.4 s after a lost disk. | The link's leader had changed some 30 ms before, with no fault but the crowding, and the edge's quota there fell by 150 Mbps. The audit is unchanged, and still calls that a violation. |
 | `alone` | `revived`, five times. | The load was so starved that its calls took up to 30 s, so it retried ids over a minute after their expiries. The audit counts that minute from the read that first missed the id, which holds only if the load keeps its pace. It is unchanged. |
+| `cabinets-1`, `cabinets-2` | In runs that were as starved, and were stopped by hand: the same `revived` and `stale-answer`, and `unbacked` 16 times. | **`unbacked` was not diagnosed**, since the records were overwritten. A deposed leader may have answered, which the audit allows only beside a fault. |
+
+With the cores less crowded, `alone`, both `cabinets` and the mended `latecomers` had only right answers.
+
+### The cases that held on 0.8.0
+
+331 ran on four successive builds: the 314 that held, three of them by their replacements, and the 17 newest. 316 held at the first try.
+
+| The other 15 | Result |
+| --- | --- |
+| `python-example-outlives-its-reservation` | **A regression.** The example had been rewritten on `Ensure`, and took a fenced edge's `data_loss` for a passing error. It played on after its id's release. It now stops, and the recipe says so. |
+| Nine that end a trusted disk's fence within its lease | They hold with `--never-again`. |
+| `reroute-revives-dropped-reservations` | It holds once the lease has been waited out. With an untrue `--never-again`, all 500 ended reservations went on, on their path's new link. |
+| `one-flipped-bit-discards-sound-admits`, `session-keeps-lost-rate` | Their replacements hold. |
+| `events-read-as-gone-after-a-full-disk-is-freed` | Unproven, [as it sometimes is](bugs/what-a-failing-disk-still-costs.md). |
+| `late-backup-not-restored` | Unproven, since the runner's time-out stopped its nodes. |
 
 ## Tests that passed without their fixes
 
