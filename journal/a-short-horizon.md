@@ -121,6 +121,7 @@ A model tester tried to break this, and overbooked nothing. It found these.
 So of 16 films that came 4 s apart, all 16 were rejected, on a link that is not thin and with the quota in hand. Without `short_ttl` none was. The scenarios hid it, since their edges have long requests many times a second.
 That broke promise 5, which outranks the aim of 95% for a dark edge's room. A margin now has room for the largest long request of the last five minutes, up to 3% of the capacity, or 20% of a link that the edge has to itself.
 The price is that others can miss that 95% by about one film, where fewer than 25 more would fit. Room for two films would also admit a pair that comes within one refill, and would double that price.
+At first that room had a third on top as leeway, and was not cut when its link was lowered. Chaos then found a fence that kept 4.8% of a link beside its films.
 
 **An edge that had heard of its short deadline was worse off than one that had not.** It stopped renewing its films in two cases. A crash lost the account, since the boot mark took it for one that had never checked in.
 And if its check-in was taken but not answered, a second short deadline looked like the end of everything. Both now follow the one rule that it goes on as if it had not heard.

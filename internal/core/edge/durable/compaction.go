@@ -187,7 +187,7 @@ func (l *Frames) restateSlice(room int) (done bool) {
 		s.eventBytes += l.Log.Pending() - before
 	}
 	// The slice that fills the events' room is the last, since one more frame may bring a caller's large batch.
-	if s.events > l.Records.History.First && !(l.eventsCut() && l.cutEvents()) {
+	if s.events > l.Records.History.First && (!l.eventsCut() || !l.cutEvents()) {
 		return false
 	}
 	s.phase, s.hurried, s.remainder = resting, false, nil

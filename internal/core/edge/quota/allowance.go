@@ -140,7 +140,7 @@ func (q *Accounts) reviewAllowance(now unit.Mono, s *Share) unit.Mono {
 	s.takeAllowance(wire.Allowance{}) // Its last line may be from before the short horizon.
 	l := s.long
 	use, has := q.LongUse(s), l.wanted().Kbps()
-	band, next := l.margin.band(now, s.Capacity-use, s.Capacity, s.sharers)
+	band, next := l.margin.band(now, s.Capacity-use, s.Capacity, s.widestFilm(), s.sharers)
 	idle, pause := min(has, s.quota())-use, q.plan.Renewal()
 	if idle > band.most {
 		pause = min(pause, trimPause)

@@ -98,7 +98,7 @@ func (m *margin) refuse(now unit.Mono, moreLong unit.Kbps) {
 type marginBand struct{ least, low, high, loose, most unit.Kbps }
 
 // band is told what the long use leaves of the capacity. It also returns when the band may fall.
-func (m *margin) band(now unit.Mono, left, capacity unit.Kbps, sharers int) (b marginBand, falls unit.Mono) {
+func (m *margin) band(now unit.Mono, left, capacity, widestFilm unit.Kbps, sharers int) (b marginBand, falls unit.Mono) {
 	falls = unit.Never
 	largest, lately, risen := m.largest.read(now, sizeSpan, &falls), m.lately.read(now, lateSpan, &falls), m.risen.read(now, lateSpan, &falls)
 	burst, refused := m.burst.read(now, burstSpan, &falls), min(m.refused.read(now, burstSpan, &falls), capacity)
@@ -109,10 +109,13 @@ func (m *margin) band(now unit.Mono, left, capacity unit.Kbps, sharers int) (b m
 	if sharers == 1 {
 		b.high = max(b.high, min(4*lately+risen, soleMarginShare.Of(capacity)))
 	}
-	b.least = max(b.high/3, m.film.read(now, sizeSpan, &falls), min(2*largest, ready), min(4*lately, burst), burst/burstParts, refused)
+	b.least = max(b.high/3, min(2*largest, ready), min(4*lately, burst), burst/burstParts, refused)
 	b.high = max(b.high, b.least+min(lately, burst), 2*refused)
 	b.low = max((b.least+b.high)/2, ready)
 	b.most = b.high + max(bound, b.high)/3
 	b.loose = min(2*b.high, b.most)
-	return b, falls
+
+	// The room for one film gets no leeway on top. The link may have been wider when that came.
+	film := min(m.film.read(now, sizeSpan, &falls), widestFilm)
+	return marginBand{max(b.least, film), max(b.low, film), max(b.high, film), max(b.loose, film), max(b.most, film)}, falls
 }

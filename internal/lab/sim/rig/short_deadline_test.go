@@ -69,13 +69,13 @@ func (c *outpost) renewsThroughout(d time.Duration) {
 }
 
 func TestAFilmIsRenewedWheneverACutHeals(t *testing.T) {
-	for _, past := range []time.Duration{-100, 900, 1040, 1120, 2000} {
-		t.Run(fmt.Sprint(past*time.Millisecond, " past the short horizon"), func(t *testing.T) {
+	for _, past := range []time.Duration{-100 * tick, 900 * tick, 1040 * tick, 1120 * tick, 2000 * tick} {
+		t.Run(fmt.Sprint(past, " past the short horizon"), func(t *testing.T) {
 			atShortOutpost(t, func(c *outpost) {
 				heal := c.cutOff()
 				c.Run(time.Second)
 				_, soon := c.standingAtCore()
-				c.Run(soon.Sub(c.Time()) + past*time.Millisecond)
+				c.Run(soon.Sub(c.Time()) + past)
 				heal()
 				c.renewsThroughout(3 * time.Second)
 				c.obtain(time.Second, "a session is admitted", c.id, c.request("out", capacity/4, shortTTL))
