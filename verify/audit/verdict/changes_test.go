@@ -65,13 +65,16 @@ func (s *script) givesWay() {
 	op.Reason, op.Link = "REASON_LINK_FULL", "wide"
 }
 
-// extendedInRace has a plan send a2 to the spare link at 2 s, and a extend it where it lies a second later.
-func (s *script) extendedInRace(class, reason string) {
+// extendedInRace has a plan send a2 and a rival's b1 to the spare link at 2 s, and a extend a2 where it lies a second later.
+func (s *script) extendedInRace(class, rival, reason string) {
 	s.Network.Links["spare"] = history.Link{Capacity: 100, Thin: true}
 	plan := s.Network
 	plan.Edges = slices.Clone(plan.Edges)
 	plan.Edges[0].Paths = map[string][]string{"wide": {"spare"}}
+	plan.Edges[1].Paths = plan.Edges[0].Paths
 	s.event(history.Fault{Kind: history.Replanned, Plan: &plan}, 2)
+	other := s.admit(1, "b1", 1, 6)
+	other.Tags.Class, other.Got.Class = rival, rival
 	first := s.admit(1, "a2", 1, 6)
 	first.Tags.Class, first.Got.Class = class, class
 	refusal := s.refuse(2.2, "a3", 50, history.Rejected)
@@ -81,9 +84,10 @@ func (s *script) extendedInRace(class, reason string) {
 }
 
 var changeCases = []example{
-	{"an urgent call is extended while others fill its new link", right, func(s *script) { s.extendedInRace(history.Urgent, "REASON_LINK_FULL") }},
-	{"an ordinary one is", WrongMove, func(s *script) { s.extendedInRace(history.Ordinary, "REASON_LINK_FULL") }},
-	{"the urgent one is, beside room", WrongMove, func(s *script) { s.extendedInRace(history.Urgent, "REASON_QUOTA_ON_ITS_WAY") }},
+	{"an urgent call is extended while others fill its new link", right, func(s *script) { s.extendedInRace(history.Urgent, history.Ordinary, "REASON_LINK_FULL") }},
+	{"an ordinary one is", WrongMove, func(s *script) { s.extendedInRace(history.Ordinary, history.Ordinary, "REASON_LINK_FULL") }},
+	{"the urgent one is, beside room", WrongMove, func(s *script) { s.extendedInRace(history.Urgent, history.Ordinary, "REASON_QUOTA_ON_ITS_WAY") }},
+	{"it is, though nobody there can give way", WrongMove, func(s *script) { s.extendedInRace(history.Urgent, history.Urgent, "REASON_LINK_FULL") }},
 	{"moved home after link-up", right, func(s *script) { s.mended(); s.show(5.5, history.Get, "a1", 60, 6) }},
 	{"left on its protection after link-up", SlowMove, func(s *script) { s.mended(); onSpare(s.show(5.5, history.Get, "a1", 60, 6)) }},
 	{"moved home without room", Overbooked, func(s *script) { s.mended(); s.admit(4.1, "b1", 41, 8); s.show(4.5, history.Get, "a1", 60, 6) }},

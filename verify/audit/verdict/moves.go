@@ -185,8 +185,16 @@ func (j *judge) lostRace(op *history.Op) bool {
 		}
 		return slices.ContainsFunc(j.byEdge[op.Edge], func(o *history.Op) bool {
 			isFull := o.Reason == "REASON_LINK_FULL" && o.Done > f.Start && o.Sent < op.Done
-			return isFull && slices.Contains(f.Plan.Route(op.Edge, op.Got.Path), o.Link) && !slices.Contains(j.linksOf(op), o.Link)
+			return isFull && slices.Contains(f.Plan.Route(op.Edge, op.Got.Path), o.Link) && !slices.Contains(j.linksOf(op), o.Link) && j.sendsLesser(f, o.Link, op.Done)
 		})
+	})
+}
+
+// sendsLesser reports whether a new plan routes over a link any reservation of the class Ordinary that was live between its start and some time.
+func (j *judge) sendsLesser(f history.Fault, link string, by time.Duration) bool {
+	return slices.ContainsFunc(j.Ops, func(o history.Op) bool {
+		isLive := o.Outcome == history.Live && o.Sent < by && o.Got.Expires > f.Start
+		return isLive && o.Got.Class == history.Ordinary && slices.Contains(f.Plan.Route(o.Edge, o.Got.Path), link)
 	})
 }
 
