@@ -86,7 +86,7 @@ With the cores less crowded, `alone`, both `cabinets` and the mended `latecomers
 | `reroute-revives-dropped-reservations` | It holds once the lease has been waited out. With an untrue `--never-again`, all 500 ended reservations went on, on their path's new link. |
 | `one-flipped-bit-discards-sound-admits`, `session-keeps-lost-rate` | Their replacements hold. |
 | `events-read-as-gone-after-a-full-disk-is-freed` | Unproven, [as it sometimes is](bugs/what-a-failing-disk-still-costs.md). |
-| `late-backup-not-restored` | Unproven, since the runner's time-out stopped its nodes. |
+| `late-backup-not-restored` | The runner's time-out stopped its nodes. It holds when it is given its 11 minutes. |
 
 ## Tests that passed without their fixes
 
