@@ -129,3 +129,11 @@ After an order to end a fence, the checker let only what a request had admitted 
 An edge that was two plans behind could do the same on getting the one between. So an edge now offers a replica only if its plan lets it keep one, and is as new as the leader's, which the invitation names.
 
 **The third was [a lead that the edge forgot](only-stopwatches-free-capacity.md#a-lead-that-was-forgotten).**
+
+## An edge that came back later than before
+
+In the replay of lost disks, one edge first admitted after 73.5 s, where it had taken 48.8 s. Its test then failed for two small requests that were refused for a wholly fenced shared link, and was changed to look at the link that a refusal names. A model tester checked whether that hid a regression from e2184572.
+
+It did not. Of 24 comebacks in 12 seeds, 5 changed by more than a second: three were later (by 4, 9 and 25 s), and two admitted where they had not before the run ended. The fences at the end were 1.4% smaller in all. With a bug planted that bars the uplink for 74 s, the test fails. It passes with 70 s, since the fence explains every refusal until then.
+
+The scenario `faults` does show 10 more false rejects a run, of 855 (20 seeds, standard error 3). The rise begins at 31aeb6d6, since when a start that has no verdict rejects at once. Each run has 21 fewer errors from edges that were down, which the judge does not count, and 21 more of `CATCHING_UP`, which it may. It admits as many as before: 4 fewer of 80,721, with a standard error of 10.
