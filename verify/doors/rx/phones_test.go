@@ -147,7 +147,7 @@ func TestAPrivateAddressNeverStandsInForOneThatNoEdgeServes(t *testing.T) {
 }
 
 // A callee that has recorded the routes can send requests.
-var picksUpAndLearns = `<recv request="INVITE" rrs="true"/>` + replies("200 OK", ";tag=bob", sdp("127.0.0.1", 1, 500)) + hears("ACK")
+var picksUpAndLearns = `<recv request="INVITE" rrs="true"/>` + replies("200 OK", ";tag=bob", sdp("127.0.0.1", 1, 500)) + hearsFirstACK
 
 // refreshes are each phone's part in each kind of refresh that RFC 4028 allows.
 func refreshes() map[string][2]string {
@@ -243,8 +243,7 @@ func TestARefreshTakesOverItsCallAfterTheProxyRestarts(t *testing.T) {
 			n, p := startProxyWithClasses(t)
 			caller := strings.Replace(dials(home), "INVITE sip:bob@example.net", "INVITE urn:service:sos", 1) + isConnected + pause + later("INFO", 2, noBody) + hearsOK
 			p.call(wide(caller+parts[0])+pause+hangsUp, picksUpAndLearns+hears("INFO")+replies("200 OK", "", noBody)+parts[1]+isHungUpOn)
-			p.awaitPause()
-			p.restart()
+			p.restartInCall()
 			p.goOn()
 			p.awaitPause()
 			n.holds("down=6064 up=564")
@@ -262,8 +261,7 @@ func TestTheCalleeReachesAPhoneBehindNATAfterTheProxyRestarts(t *testing.T) {
 	parts := refreshes()["the callee's bare UPDATE"]
 	p.call(behindNAT(dials(home)+isConnected+pause+later("INFO", 2, noBody)+hearsOK+parts[0]+isCutOff),
 		picksUpAndLearns+hears("INFO")+replies("200 OK", "", noBody)+parts[1]+notesPause+isHungUpOn)
-	p.awaitPause()
-	p.restart()
+	p.restartInCall()
 	p.goOn()
 	p.awaitCallee()
 	n.Headroom("link-down", "inward")
@@ -274,8 +272,7 @@ func TestTheCalleeReachesAPhoneBehindNATAfterTheProxyRestarts(t *testing.T) {
 func TestAByeReleasesItsCallAfterTheProxyRestarts(t *testing.T) {
 	n, _, p := startProxy(t)
 	p.call(dials(home)+isConnected+pause+hangsUp, picksUp(500)+isHungUpOn)
-	p.awaitPause()
-	p.restart()
+	p.restartInCall()
 	n.holds("down=564 up=564")
 	p.goOn()
 	p.finish()
@@ -346,8 +343,7 @@ func TestABurstOfCallsIsRefusedBeforeItCanUseUpTheMemory(t *testing.T) {
 func TestAnUpgradeThatDoesNotFitIsHungUpAfterTheProxyRestarts(t *testing.T) {
 	_, g, p := startProxy(t)
 	p.call(dials(home)+isConnected+pause+upgrades(50_000)+isCutOff, picksUp(500)+agrees(50_000)+isHungUpOn)
-	p.awaitPause()
-	p.restart()
+	p.restartInCall()
 	p.goOn()
 	p.finish()
 	g.answeredOnce("AAR", 5063)
@@ -356,8 +352,7 @@ func TestAnUpgradeThatDoesNotFitIsHungUpAfterTheProxyRestarts(t *testing.T) {
 func TestKnownIssueARestartedKamailioCannotHangUpASilentCall(t *testing.T) {
 	n, g, p := startProxy(t)
 	p.call(dials(home)+isConnected+pause+hangsUp, picksUp(500)+isHungUpOn)
-	p.awaitPause()
-	p.restart()
+	p.restartInCall()
 	n.Headroom("link-down", "inward")
 	g.counts(`aborts_total{cause="stranded"} 1`)
 	p.goOn()

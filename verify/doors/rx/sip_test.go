@@ -147,6 +147,18 @@ func (p *proxy) awaitCallee() {
 	p.phones[0].Await(func() error { return hasPaused(p.calleeLog, 1) })
 }
 
+// restartInCall restarts the proxy once the caller has paused and the callee has its ACK.
+// These phones repeat nothing, so an ACK that died with the proxy would fail the callee's script.
+func (p *proxy) restartInCall() {
+	p.t.Helper()
+	p.awaitPause()
+	p.phones[0].Await(func() error {
+		log, err := os.ReadFile(p.calleeLog)
+		return errors.Join(err, rig.Unless(bytes.Contains(log, []byte("connected")), "the callee has no ACK"))
+	})
+	p.restart()
+}
+
 func hasPaused(logFile string, times int) error {
 	log, err := os.ReadFile(logFile)
 	return errors.Join(err, rig.Unless(bytes.Count(log, []byte("paused")) >= times, "the phone has not come to pause %d", times))
@@ -248,8 +260,10 @@ func rings(videoKbps int) string {
 }
 
 func picksUp(videoKbps int) string {
-	return hears("INVITE") + replies("200 OK", ";tag=bob", sdp("127.0.0.1", 1, videoKbps)) + hears("ACK")
+	return hears("INVITE") + replies("200 OK", ";tag=bob", sdp("127.0.0.1", 1, videoKbps)) + hearsFirstACK
 }
+
+const hearsFirstACK = `<recv request="ACK"><action><log message="connected"/></action></recv>` + "\n"
 
 func agrees(videoKbps int) string {
 	return hears("INVITE") + replies("200 OK", "", sdp("127.0.0.1", 2, videoKbps)) + hears("ACK")
