@@ -757,6 +757,7 @@ A story is listed once, under the subject of its title.
 
 ## Tests and checkers
 
+- [A reservation that an incomplete listing left out was taken for ended](left-out-while-overdue.md)
 - [A fork could keep a port that a test had closed](a-fork-could-keep-a-tests-port.md)
 - [A rare fault missed the first seeds](a-rare-fault-missed-the-first-seeds.md)
 - [A test forgot the Rx greeting's spread](a-test-forgot-the-rx-greetings-spread.md)

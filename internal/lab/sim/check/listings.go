@@ -63,7 +63,12 @@ func (l *listing) covers(r *reservation) bool {
 // leftOut takes a listing as the edge's word that its log has nothing else live, and one that is complete as its word that no tail has.
 func (c *Checker) leftOut(o *op, l *listing) {
 	for _, r := range o.in.order {
-		if !l.seen[r.id] && l.covers(r) {
+		switch {
+		case l.seen[r.id] || !l.covers(r):
+		case l.incomplete && r.claim.expires <= o.process.node.Edge().Clock.Now:
+			// It may be overdue, of which the edge says neither that it is live nor that it has ended.
+			c.missing(o, r, "is left out of a listing")
+		default:
 			c.gone(o, r)
 		}
 	}
