@@ -174,6 +174,10 @@ An untrusted edge that is cut off at such a fill also has less slack to admit fr
 Some chaos trials end with a **comeback**: two edges with different classes lose power and return in turn, or one restores what nobody renews. The audit has the trial `comebacks`, which finds both faults in 0.8.0.
 With an edge that wants all that it has restored, 15 of 600 chaos seeds fail. With a steward that keeps no turns, 9 of 600 do.
 
+**The checker once blamed the order for room that came too late,** in one seed of 10,000 (320006335). The fences left 3,953 kbps, so nothing of 6,250 could renew, and a call expired. Over a second later `short_ttl` shrank the fences, and six viewers that were still alive renewed.
+The manual promises the first class the room that there is, and an expired call can use none. The checker had assumed that a fence stays whole until all that it restored has expired. It now bounds the lesser classes' room by what was neither fenced nor renewed in by the first class when the call expired.
+While the fences stay whole that bound changes nothing, since the lesser classes cannot have renewed in more. Excusing every trial with `short_ttl`, or with a fence that shrank, would have hidden a viewer that took the room before.
+
 The model tester also broke three edges with three classes and groups, in any order, on 12 seeds each: with limits, listings, a leader that is killed, kills, a clean stop and a late return. No class lapsed while a lesser one renewed.
 
 ## A second break, or `fence end`

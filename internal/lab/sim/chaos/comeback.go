@@ -45,7 +45,7 @@ func (t *trial) comeback() {
 	if len(p.Classes) < 2 || t.chance(0.2) {
 		t.comeBackUnrenewed(id, r, one, other)
 	} else {
-		t.comeBackInTurn(r, one, other)
+		t.comeBackInTurn(id, r, one, other)
 	}
 }
 
@@ -65,7 +65,7 @@ func (t *trial) comeBackUnrenewed(link unit.LinkID, r request, broken, healthy u
 }
 
 // comeBackInTurn has two edges break together, one with much of the last class and one with a little of the first.
-func (t *trial) comeBackInTurn(r request, viewers, callers unit.NodeID) {
+func (t *trial) comeBackInTurn(link unit.LinkID, r request, viewers, callers unit.NodeID) {
 	var sessions []*rig.Session
 	open := func(edge unit.NodeID, r request) {
 		r.Group, r.Made = pick(t.rand, "", "", "", "", "news", "sport"), t.Time()
@@ -84,9 +84,10 @@ func (t *trial) comeBackInTurn(r request, viewers, callers unit.NodeID) {
 	if t.chance(0.25) {
 		slices.Reverse(edges)
 	}
+	broke := t.Time()
 	if t.breakInTurn(r.TTL*2/5, edges...) { // Each session then has over a quarter of its ttl left.
 		t.counts[rankedBreaks]++
-		t.ExpectPrecedence(sessions)
+		t.ExpectPrecedence(sessions, link, broke)
 	}
 }
 

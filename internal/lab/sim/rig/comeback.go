@@ -12,22 +12,35 @@ import (
 
 // This file judges who gets the room of one link after some of its edges have broken.
 
-// ExpectPrecedence follows sessions that have all been restored, and that all cross one link and no other.
+// ExpectPrecedence follows sessions that have all been restored after a break at some time, and that all cross one link and no other.
 // None of the first class may lapse while it would have fitted in the room that lesser classes have renewed in.
-func (c *Cluster) ExpectPrecedence(sessions []*Session) {
+// Room that the fences give up only after its expiry, as they do under short_ttl, was never its to have.
+func (c *Cluster) ExpectPrecedence(sessions []*Session, link unit.LinkID, broke unit.Time) {
+	const step = 10 * time.Millisecond
 	var ttl time.Duration
 	for _, s := range sessions {
 		ttl = max(ttl, s.ttl)
 	}
-	c.Run(ttl + time.Second) // Whatever lives then has renewed since the break.
-	isFirst := func(s *Session) bool {
+	first := slices.DeleteFunc(slices.Clone(sessions), func(s *Session) bool {
 		rank, _ := c.Plan().ClassNamed(s.Class)
-		return rank == 0
+		return rank != 0
+	})
+	roomAtExpiry := map[*Session]unit.Kbps{} // So much was then neither fenced nor renewed in by the first class.
+	for range (ttl + time.Second) / step {   // Whatever lives after that has renewed since the break.
+		c.Run(step)
+		for _, s := range first {
+			if _, noted := roomAtExpiry[s]; s.closed || c.Lives(s) {
+				delete(roomAtExpiry, s)
+			} else if !noted {
+				renewed := slices.DeleteFunc(slices.Clone(first), func(o *Session) bool { return o.Expires <= broke.Add(o.ttl) })
+				roomAtExpiry[s] = c.Plan().Links[link].Capacity - c.Books(link).Fenced - c.Carried(renewed)
+			}
+		}
 	}
-	lesser := c.Carried(sessions) - c.Carried(slices.DeleteFunc(slices.Clone(sessions), func(s *Session) bool { return !isFirst(s) }))
-	for _, s := range sessions {
-		if isFirst(s) && !s.closed && !c.Lives(s) && s.Rate <= lesser {
-			c.Check.Fail(check.WrongWay, "%s on n%d has lapsed after a break, while lesser classes have renewed %d kbps", s.ID, s.Edge, lesser)
+	lesser := c.Carried(sessions) - c.Carried(first)
+	for _, s := range first {
+		if room, lapsed := roomAtExpiry[s]; lapsed && s.Rate <= min(lesser, room) {
+			c.Check.Fail(check.WrongWay, "%s on n%d has lapsed after a break in a room of %d kbps, while lesser classes have renewed %d kbps", s.ID, s.Edge, room, lesser)
 			return
 		}
 	}

@@ -76,6 +76,7 @@ func TestTheFirstClassRenewsAfterABreakWhicheverEdgeComesBackFirst(t *testing.T)
 		t.Run(name, func(t *testing.T) {
 			scriptOn(t, untrustedRanks(o.tvUpTo), 2, func(s *stage) {
 				tv, calls := o.open(s)
+				broke := s.Time()
 				s.Machines[viewers].PowerOff()
 				s.Machines[callers].PowerOff()
 				s.Start(o.first)
@@ -85,7 +86,7 @@ func TestTheFirstClassRenewsAfterABreakWhicheverEdgeComesBackFirst(t *testing.T)
 				}
 				s.Run(sessionTTL / 4)
 				s.Start(o.last)
-				s.ExpectPrecedence(slices.Concat(tv, calls))
+				s.ExpectPrecedence(slices.Concat(tv, calls), core, broke)
 				s.Run(time.Second)
 				if slices.ContainsFunc(calls, func(c *rig.Session) bool { return !s.Lives(c) }) {
 					s.fatalf("only %d kbps of calls are left", s.Carried(calls))
@@ -97,6 +98,36 @@ func TestTheFirstClassRenewsAfterABreakWhicheverEdgeComesBackFirst(t *testing.T)
 			})
 		})
 	}
+}
+
+func TestViewersRenewInRoomThatTheFencesGiveUpAfterACallHasExpired(t *testing.T) {
+	const viewers, callers, short = 0, 1, 2 * time.Second
+	shrinking := func() *topology.Topology {
+		net := untrustedRanks(plan.Whole)()
+		net.ShortTTL, net.Lease = short, 10*time.Second
+		return net
+	}
+	scriptOn(t, shrinking, 2, func(s *stage) {
+		tv := s.sessions(20, "tv", "out", viewerRate, viewers)
+		urgent := s.OpenSession(callers, call.Request{Class: "emergency", Path: "out", Rate: 10 * viewerRate, TTL: 3 * short})
+		brief := s.request("out", 62*viewerRate, short)
+		brief.Class = "tv"
+		s.obtain(5*time.Second, "an admit that the fence will soon give up", viewers, brief)
+		broke := s.Time()
+		for _, edge := range []unit.NodeID{viewers, callers} {
+			s.Machines[edge].PowerOff()
+			s.Start(edge)
+		}
+		s.Run(short)
+		if room := capacity - s.Books(core).Fenced; !s.Lives(urgent) || room >= urgent.Rate {
+			s.fatalf("the call is %+v, and the fences leave it %d kbps", urgent, room)
+		}
+		s.ExpectPrecedence(append(slices.Clip(tv), urgent), core, broke)
+		if s.Lives(urgent) {
+			s.fatalf("the call has renewed without room")
+		}
+		s.expectCarried("the viewers", tv, 20*viewerRate)
+	})
 }
 
 func TestViewersRenewAfterABreakBesideAnEdgeOfViewersThatStaysDark(t *testing.T) {
