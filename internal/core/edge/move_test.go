@@ -187,3 +187,20 @@ func TestRoomThatIsFreedInPartsAtSeveralEdgesMovesAStrandedReservation(t *testin
 	// The steward hears of the parts only with the next renewals.
 	c.within(15*time.Second, "one has moved", func() bool { return c.node(0).Edge().Stranded+c.node(1).Edge().Stranded == 1 })
 }
+
+// The link has too little free for the stranded one, but is not full, so the edge keeps nothing of it from smaller requests.
+func TestANewRequestDoesNotTakeTheRoomThatAStrandedReservationWaitsFor(t *testing.T) {
+	c := newCluster(t, network{spare: "100Mbps"})
+	stranded, leaving := c.must(0, c.reserve("tv", 20*mbps)), c.must(0, c.reserve("alt", 25*mbps))
+	c.must(0, c.reserve("alt", 65*mbps))
+	c.setDown(mainLink, true)
+	c.Run(3 * time.Second)
+	if !c.get(0, stranded.ID).Stranded {
+		t.Fatal("it has moved without room")
+	}
+	answers := c.askAll(0, call.Request{Op: call.Release, ID: leaving.ID}, c.reserve("tv", 22*mbps))
+	c.Run(3 * time.Second)
+	if c.get(0, stranded.ID).Stranded {
+		t.Errorf("it is still stranded, and the new request got %+v", answers[1])
+	}
+}

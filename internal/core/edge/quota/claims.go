@@ -17,6 +17,7 @@ const NoRate unit.Kbps = math.MaxInt64
 // claims is what the moves lack of one share.
 type claims struct {
 	byRank [plan.MaxClasses]usage.Load
+	latent [plan.MaxClasses]usage.Load
 	wanted usage.Load // The steward is asked for this.
 	moves  int
 
@@ -36,6 +37,7 @@ type claims struct {
 // Stake is one move's part of a share's claims.
 type Stake struct {
 	Claim, Want usage.Load
+	Latent      usage.Load // This is claimed only while the slack is of use to a move.
 	Made        bool
 
 	Waits    bool       // The share holds the move up, and has lesser classes than the move's.
@@ -57,6 +59,19 @@ func (c *claims) before(rank int) unit.Kbps {
 	return c.amount(sum)
 }
 
+// keptForMoves is the slack that a request must leave to the moves of the classes before a rank. A release can make
+// the slack of use at any moment, and the moves look at it only in their next round.
+func (s *Share) keptForMoves(rank int) unit.Kbps {
+	c := s.claims
+	kept := c.before(rank)
+	if c != nil && s.Slack()-kept >= c.least {
+		for _, latent := range c.latent[:rank] {
+			kept += c.amount(latent)
+		}
+	}
+	return kept
+}
+
 func (s *Share) RoomToMove(rank int) unit.Kbps {
 	if s.draining || s.KeptFrom(rank) {
 		return 0
@@ -74,6 +89,7 @@ func (s *Share) BeyondStandby(rank int, need unit.Kbps) unit.Kbps {
 
 func (c *claims) replace(rank int, was, is Stake) {
 	c.byRank[rank] = c.byRank[rank].Minus(was.Claim).Plus(is.Claim)
+	c.latent[rank] = c.latent[rank].Minus(was.Latent).Plus(is.Latent)
 	c.wanted = c.wanted.Minus(was.Want).Plus(is.Want)
 	c.stranded[rank] = c.stranded[rank].Minus(was.Stranded).Plus(is.Stranded)
 	c.streams[rank].replace(was.Streams, is.Streams)

@@ -160,7 +160,7 @@ func (w *Weighing) AddNeed(s *Share, more unit.Kbps, rank, ahead int) {
 	}
 	spare := s.Slack() + standby
 	if s.claims != nil {
-		spare = max(standby, spare-s.claims.before(ahead))
+		spare = max(standby, spare-s.keptForMoves(ahead))
 	}
 	w.Needs = append(w.Needs, Need{Share: s, More: more, Spare: spare})
 }

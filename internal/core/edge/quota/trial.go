@@ -85,7 +85,7 @@ func (l *trialLoad) with(more unit.Kbps, part, rank, ahead int) trialTotal {
 // need is a total as one request. The share must stand as it did before the trial.
 func (l *trialLoad) need(upTo trialTotal) Need {
 	s := l.share
-	return Need{Share: s, More: upTo.total - min(upTo.standby, s.standby), Spare: max(s.Slack()-s.claims.before(upTo.ahead), 0)}
+	return Need{Share: s, More: upTo.total - min(upTo.standby, s.standby), Spare: max(s.Slack()-s.keptForMoves(upTo.ahead), 0)}
 }
 
 // swap has the share stand as it did before the trial, or else again as in it.

@@ -79,7 +79,7 @@ func (m *Move) parkedStake(now unit.Mono, s *quota.Share) quota.Stake {
 	case s == m.awaited && (s.Full() || s.HadRoomFor(m.asksOf(s))):
 		return quota.Stake{Claim: need, Want: need, Made: true}
 	case s == m.awaited: // Smaller requests must not be refused on a link with room.
-		return quota.Stake{Want: need, Made: true}
+		return quota.Stake{Latent: need, Want: need, Made: true}
 	case s.Link < m.awaited.Link && now < m.since.Add(m.attempt()):
 		return quota.Stake{Claim: need.UpTo(m.least), Want: need.UpTo(m.least), Made: true}
 	}

@@ -71,7 +71,7 @@ func (m *Move) stakeOn(now unit.Mono, s *quota.Share, stuck bool) quota.Stake {
 		part := need.UpTo(max(m.room(), m.least))
 		return quota.Stake{Claim: part, Want: part, Made: true}
 	case s.Hopeless(now, m.asksOf(s)) && !s.Full(): // Smaller requests must not be refused on a link with room.
-		return quota.Stake{Want: need, Made: true}
+		return quota.Stake{Latent: need, Want: need, Made: true}
 	}
 	return whole
 }
