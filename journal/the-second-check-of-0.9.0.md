@@ -36,3 +36,15 @@ When a link has too little free for a stranded reservation but is not full, the 
 A release in between makes room, and a request just behind it took that room. A script with both in one step shows it every time, and on e2184572 too.
 
 Such a claim is now latent, and not dropped. It holds at once whenever the slack is enough for a stranded reservation. The first try changed only the move that is stuck, and the script still failed, because a parked move drops its claim in the same way.
+
+## After that fix
+
+The whole audit ran again on 6d1dc680, on a machine that ran nothing else. Its 20 million calls had no wrong answer, and six trials missed 5 ms. **It still exited with 1,** because in `trio` a cloned edge's original admitted nothing before it stopped, which left that trial without one kind of evidence.
+
+Three of 10,000 seeds from 340,000,000 failed on that commit, and they fail on 993f0699 too. **None has been diagnosed,** and none has a test yet.
+
+| Seed | Failure | What the trace shows |
+| --- | --- | --- |
+| 340008910 | `undone` | An edge went on alone and took a Release with sequence 24. It then broke, because another node had heard what its log lacked, and admitted a late `Ensure` with sequence 20. The Release may have gone with the tail, which the contract allows. |
+| 340000207 | `stuck` | Five callers of 82 Mbps were refused for 10 s although there was room. |
+| 340008241 | `stuck` | A steward had no leader a minute after the faults ended. |
