@@ -8,4 +8,4 @@ A move may use what its edge keeps ready for its class. But it asked the steward
 
 **Cost.** None is known.
 
-**Test.** `TestAMoveFitsWithTheHelpOfItsEdgesStandby`.
+**Test.** `TestAMoveFitsWithTheHelpOfItsEdgesCushion`.

@@ -48,7 +48,7 @@ func TestABatchFallsBackToOptionsThatFitTogether(t *testing.T) {
 	}
 }
 
-func TestEachPartOfABatchHasTheStandbyOfItsOwnClass(t *testing.T) {
+func TestEachPartOfABatchHasTheCushionOfItsOwnClass(t *testing.T) {
 	c := newCluster(t, network{main: "100Mbps", classes: "[{id: voice}, {id: video, up_to: 98%}]", edges: 1})
 	c.must(0, c.reserve("bare", 97*mbps))
 	c.Run(time.Second)
@@ -85,7 +85,7 @@ func TestABatchFallsBackToOptionsThatFitItsOwnersLimit(t *testing.T) {
 	c.expectRates(patiently(atomically(c.reserve("bare", 0, home, atRates(8*mbps, 2*mbps)), c.reserve("bare", 4*mbps, home))), 2*mbps, 4*mbps)
 }
 
-func TestWhatABatchFreesOfAStandbyGoesToNoLesserClass(t *testing.T) {
+func TestWhatABatchFreesOfACushionGoesToNoLesserClass(t *testing.T) {
 	c := newCluster(t, network{main: "100Mbps", classes: "[{id: voice}, {id: video, up_to: 98%}]"})
 	sound := c.must(0, c.reserve("bare", 300, inClass("voice")))
 	for rate := 64 * mbps; rate > 0; rate /= 2 {

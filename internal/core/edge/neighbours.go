@@ -73,10 +73,10 @@ func (r *Runner) AnswersWait() bool { return r.edge != nil && r.edge.log.Waiting
 // Stalled reports whether the disk has stopped saving a run's log, or the plan.
 func (r *Runner) Stalled() bool { return r.planStalled() || r.edge != nil && r.edge.frames.Stalled() }
 
-// Standbys lists the nodes that are next in line to lead this edge's stewards.
-func (r *Runner) Standbys() []unit.NodeID {
+// NextLeaders lists the nodes that are next in line to lead this edge's stewards.
+func (r *Runner) NextLeaders() []unit.NodeID {
 	if r.edge != nil {
-		return r.edge.quota.Standbys()
+		return r.edge.quota.NextLeaders()
 	}
 	if home, ok := r.plan.Home(r.self); ok {
 		return r.plan.Stewards[home].Likely()[:1]

@@ -122,7 +122,7 @@ func (n *Node) fetchPlan() unit.Mono {
 	if now < f.at {
 		return f.at
 	}
-	sources := slices.Concat(n.standbys(), p.Stewards[plan.Arbiter].Likely(), p.Hosts())
+	sources := slices.Concat(n.nextLeaders(), p.Stewards[plan.Arbiter].Likely(), p.Hosts())
 	if sources = slices.DeleteFunc(sources, func(id unit.NodeID) bool { return id == n.self }); len(sources) > 0 {
 		n.ping(sources[f.tries%len(sources)], &wire.Ping{})
 	}

@@ -114,12 +114,12 @@ func (n *Node) membersOf(g wire.Group) []unit.NodeID {
 	return n.edge.Members(g)
 }
 
-// standbys lists the nodes that are next in line to lead the edge's stewards.
-func (n *Node) standbys() []unit.NodeID {
+// nextLeaders lists the nodes that are next in line to lead the edge's stewards.
+func (n *Node) nextLeaders() []unit.NodeID {
 	if n.edge == nil {
 		return nil
 	}
-	return n.edge.Standbys()
+	return n.edge.NextLeaders()
 }
 
 func (n *Node) logWants() int {

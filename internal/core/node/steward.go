@@ -87,7 +87,7 @@ func (n *Node) keepWarm() unit.Mono {
 	n.warmAt = unit.Never
 	if n.Plan().HasStewardMachines() {
 		const sighted = 2
-		machines := n.standbys()
+		machines := n.nextLeaders()
 		if home, has := n.Plan().Home(n.self); has && !n.Plan().Nodes[n.self].StewardMachine && n.Plan().Allows(plan.GrowthFeatures) {
 			first := n.Plan().Stewards[home].Likely()[0]
 			machines = slices.DeleteFunc(slices.Clone(machines), func(id unit.NodeID) bool { return id == first })

@@ -73,15 +73,15 @@ func TestAnOverdrawnEdgeGetsAllThatItLacksOrNothing(t *testing.T) {
 	}
 }
 
-func TestARequestNeedsNoRoomForWhatItTakesOfAStandby(t *testing.T) {
+func TestARequestNeedsNoRoomForWhatItTakesOfACushion(t *testing.T) {
 	l := newLink(t, 10*unit.Gbps, 1)
 	e := l.edges[0]
-	l.fill(e, 200*unit.Mbps) // This is the standby.
-	r := Request{ID: 1, Rate: 9900 * unit.Mbps, Standby: e.used}
-	v := e.Decide(l.now, r, e.slack()+r.Standby)
+	l.fill(e, 200*unit.Mbps) // This is the cushion.
+	r := Request{ID: 1, Rate: 9900 * unit.Mbps, Cushion: e.used}
+	v := e.Decide(l.now, r, e.slack()+r.Cushion)
 	e.Rejected(l.now, r, v, v, e.RetryAfter())
 	l.run(e.RetryAfter())
-	if again := e.Decide(l.now, r, e.slack()+r.Standby); v != Short || again != Fits {
+	if again := e.Decide(l.now, r, e.slack()+r.Cushion); v != Short || again != Fits {
 		t.Errorf("the verdicts are %d and %d", v, again)
 	}
 }

@@ -27,7 +27,7 @@ type Crowding struct {
 	Edges  []Holding // They are in the order of their ids, so all stewards offer their room to the same ones first.
 
 	sums    []ClassUse
-	standby unit.Kbps
+	cushion unit.Kbps
 	going   unit.Kbps // So much has yet to be refused of the classes that have been decided.
 }
 
@@ -90,9 +90,9 @@ func (c *Crowding) answer() {
 }
 
 func (c *Crowding) sum() {
-	c.sums, c.standby, c.going = make([]ClassUse, c.Classes), 0, 0
+	c.sums, c.cushion, c.going = make([]ClassUse, c.Classes), 0, 0
 	for _, e := range c.Edges {
-		c.standby += sane(e.Census.Standby)
+		c.cushion += sane(e.Census.Standby)
 		for rank := range c.sums {
 			u, sum := e.Census.class(rank), &c.sums[rank]
 			sum.Used, sum.Refused, sum.Stranded = sum.Used+u.Used, sum.Refused+u.Used-u.staying(), sum.Stranded+u.Stranded
@@ -113,7 +113,7 @@ func (c *Crowding) total(of func(ClassUse) unit.Kbps, before int) (sum unit.Kbps
 
 // room is what the link has for reservations, once the stranded of the classes before a rank are on it.
 func (c *Crowding) room(before int) unit.Kbps {
-	return c.Capacity - c.Frozen - c.standby - c.total(stranded, before)
+	return c.Capacity - c.Frozen - c.cushion - c.total(stranded, before)
 }
 
 // keptFrom is the rank after the first class whose stranded do not fit, or zero.

@@ -114,15 +114,15 @@ func (m Micros) duration() time.Duration { return time.Duration(m) * time.Micros
 type Request struct {
 	ID   uint64 // a hash of the caller's id
 	Rate unit.Kbps
-	// Standby is quota that is kept for this request's class. The steward counts it as used, so it needs no room there.
-	Standby unit.Kbps
+	// Cushion is quota that is kept for this request's class. The steward counts it as used, so it needs no room there.
+	Cushion unit.Kbps
 	// Contested says that another link of the path is past the promised fill. Admitting the request
 	// then mostly displaces another, and rejecting it breaks no promise.
 	Contested bool
 }
 
 // room is how much of the link's free capacity the request takes.
-func (r Request) room() unit.Kbps { return max(r.Rate-r.Standby, 1) }
+func (r Request) room() unit.Kbps { return max(r.Rate-r.Cushion, 1) }
 
 // Fit is one link's answer to a request. Later ones are worse.
 type Fit uint8

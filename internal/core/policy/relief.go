@@ -13,7 +13,7 @@ import (
 // Census is an edge's use of a link by class. The edge gives one while it has a Relief, or waits for the link.
 type Census struct {
 	Classes []ClassUse `pb:"1"`
-	Standby unit.Kbps  `pb:"2"` // It is to keep this much ready for the important classes.
+	Standby unit.Kbps  `pb:"2"` // It is to keep this cushion for the important classes. The name is a released one.
 	Waits   bool       `pb:"3"` // The link holds up reservations that lesser classes could make room for.
 }
 

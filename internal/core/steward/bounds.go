@@ -26,7 +26,7 @@ func (l *leader) bounds(t *allocation, s *session, line *wire.ReportLine, quota 
 	}
 	b := policy.Bounds{Overdrawn: line.Used > quota, Unrenewed: line.Restored.InTurn()}
 	if most := s.spendable[t.link.Of]; most > 0 {
-		b.Spendable = most + min(max(line.Standby, 0), quota) // The policy takes a standby for use.
+		b.Spendable = most + min(max(line.Standby, 0), quota) // The policy takes a cushion for use.
 	}
 	if t.spansRegions {
 		b.Region = edge.Region

@@ -194,7 +194,7 @@ type ReportLine struct {
 	Reuses   uint32         `pb:"2"` // The plan.Link's, and so tells the link from another with its id.
 	Returned unit.Kbps      `pb:"3"`
 	Used     unit.Kbps      `pb:"4"`
-	Standby  unit.Kbps      `pb:"5"` // This part of Used is only kept ready for important classes.
+	Standby  unit.Kbps      `pb:"5"` // This part of Used is only a cushion for important classes. The name is a released one.
 	Leaving  bool           `pb:"6"` // The edge has no path over the link any more.
 	Urgent   bool           `pb:"7"` // The answer must have this link's line.
 	Signal   policy.Signal  `pb:"8"`
@@ -248,7 +248,7 @@ type StatementLine struct {
 	Removed bool        `pb:"9" since:"8"` // The link has been removed, and its limits with it. The edge's plan may still have them.
 
 	// Overfull says that the link's use does not fit beside the detours, so the edge must take no more and return all slack.
-	// Unlike Draining, it leaves standbys and streams alone, and makes nobody give way.
+	// Unlike Draining, it leaves cushions and streams alone, and makes nobody give way.
 	Overfull bool `pb:"10" since:"8"`
 
 	Long Allowance `pb:"80" since:"8"`

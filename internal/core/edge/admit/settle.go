@@ -52,7 +52,7 @@ func (d *Desk) tryMove(m *routes.Move, k book.Key, old book.Entry) (moved bool) 
 	d.Pacer.Spend(c.weighingCost())
 	var lacks unit.Kbps
 	for _, s := range c.Route.Shares {
-		s.KeepStandby()
+		s.KeepCushion()
 		more := c.More(s, &was)
 		if more > max(0, s.RoomToMove(m.Rank)) {
 			lacks = max(lacks, more)

@@ -185,7 +185,7 @@ func (ws *waits) noteLack(w *keptRequest, a *call.Answer) {
 	w.request.Resumes = a.Progress
 	for _, n := range ws.lacking {
 		if n.Verdict != policy.Fits {
-			w.lacking = append(w.lacking, lack{n.Share, n.More - n.Standby(), n.Share.Slack() + max(n.More-n.Spare, 1)})
+			w.lacking = append(w.lacking, lack{n.Share, n.More - n.Cushion(), n.Share.Slack() + max(n.More-n.Spare, 1)})
 		}
 	}
 }

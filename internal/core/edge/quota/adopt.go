@@ -157,14 +157,14 @@ func (q *Accounts) changeLink(c *linkChange, use *usage.Table) {
 			q.dropped.Push(old)
 		}
 	}
-	s.nest, s.band, s.standby, s.standbyWanted = c.nest, 0, 0, 0
+	s.nest, s.band, s.cushion, s.cushionWanted = c.nest, 0, 0, 0
 	for i, limit := range s.Limits() {
 		if limit.account == nil {
 			s.account.add(limit)
 			limit.inherits = s.Spendable() && !s.Overdrawn()
 		}
 		planned := c.limits[i]
-		limit.Name, limit.Leaving, limit.band, limit.standby, limit.standbyWanted = s.Name, s.Leaving, 0, 0, 0
+		limit.Name, limit.Leaving, limit.band, limit.cushion, limit.cushionWanted = s.Name, s.Leaving, 0, 0, 0
 		limit.Capacity, limit.Rank, limit.class = planned.Capacity, planned.Class, q.plan.Classes[planned.Class].Name
 		limit.used, limit.excused = use.Use(use.Link(s.Link), limit.Rank), 0
 	}

@@ -76,15 +76,15 @@ func (s *Share) RoomToMove(rank int) unit.Kbps {
 	if s.draining || s.KeptFrom(rank) {
 		return 0
 	}
-	return s.Slack() + s.standbyFor(rank) - s.claims.before(rank)
+	return s.Slack() + s.cushionFor(rank) - s.claims.before(rank)
 }
 
-// BeyondStandby is how much of a move's need has to come from the steward. The edge has the rest ready for the move's class.
-func (s *Share) BeyondStandby(rank int, need unit.Kbps) unit.Kbps {
+// BeyondCushion is how much of a move's need has to come from the steward. The edge has the rest ready for the move's class.
+func (s *Share) BeyondCushion(rank int, need unit.Kbps) unit.Kbps {
 	if need == NoRate {
 		return need
 	}
-	return max(need-s.standbyFor(rank), 0)
+	return max(need-s.cushionFor(rank), 0)
 }
 
 func (c *claims) replace(rank int, was, is Stake) {

@@ -10,14 +10,14 @@ import (
 // and each limit binds fewer than the one before.
 //
 // What lies between two of those capacities is a band, which only the more important classes may use.
-// A band is of no use to an edge that holds none of it, so each edge keeps a standby of every band,
-// whether or not it has had such a request. The policy sees the standby as used, and never takes it back.
-// Safety does not rest on the standby.
+// A band is of no use to an edge that holds none of it, so each edge keeps a cushion of every band,
+// whether or not it has had such a request. The policy sees the cushion as used, and never takes it back.
+// Safety does not rest on the cushion.
 
-// The standbys of all edges together are standbyShare of a link, because they count against the last 5% that
-// may lie idle. An edge's standby is raised to two calls if its band allows, as far as they all stay within mostStandby.
+// The cushions of all edges together are cushionShare of a link, because they count against the last 5% that
+// may lie idle. An edge's cushion is raised to two calls if its band allows, as far as they all stay within mostCushion.
 const (
-	standbyShare, mostStandby           = 2 * plan.Percent, 4 * plan.Percent
+	cushionShare, mostCushion           = 2 * plan.Percent, 4 * plan.Percent
 	twoCalls                  unit.Kbps = 128
 )
 
@@ -27,7 +27,7 @@ func (s *Share) sizeBands() {
 		return
 	}
 	edges, bands := unit.Kbps(s.sharers), unit.Kbps(len(s.nest)-1)
-	each := min(max(standbyShare.Of(s.Capacity)/bands/edges, twoCalls), mostStandby.Of(s.Capacity)/bands/edges)
+	each := min(max(cushionShare.Of(s.Capacity)/bands/edges, twoCalls), mostCushion.Of(s.Capacity)/bands/edges)
 	for i, inner := range s.nest[1:] {
 		if outer := s.nest[i]; inner.Rank > outer.Rank {
 			outer.band = min((outer.Capacity-inner.Capacity)/edges, each)
@@ -40,31 +40,31 @@ func (q *Accounts) knowsLimit(id unit.LinkID) bool {
 	return id < plan.FirstLimit+unit.LinkID(q.plan.LimitsMade)
 }
 
-// KeepStandby sets the standbys of a link's shares from their present quota and use. The standby of
+// KeepCushion sets the cushions of a link's shares from their present quota and use. The cushion of
 // a band shrinks as its own classes use it, and is needed on every share that binds those classes.
-func (s *Share) KeepStandby() {
+func (s *Share) KeepCushion() {
 	var wanted unit.Kbps
 	for i := len(s.nest) - 2; i >= 0; i-- {
 		outer, inner := s.nest[i], s.nest[i+1]
 		wanted += max(0, outer.band-(outer.used-inner.used))
-		outer.standbyWanted = wanted
+		outer.cushionWanted = wanted
 		if outer.draining {
-			outer.standby = 0
+			outer.cushion = 0
 		} else {
-			outer.standby = min(wanted, max(0, outer.quota()-outer.charged()))
+			outer.cushion = min(wanted, max(0, outer.quota()-outer.charged()))
 		}
 	}
 }
 
-// standbyFor is how much of a share's standby a class may use: all but what more important classes lack.
-func (s *Share) standbyFor(rank int) unit.Kbps {
-	if s.standby == 0 {
+// cushionFor is how much of a share's cushion a class may use: all but what more important classes lack.
+func (s *Share) cushionFor(rank int) unit.Kbps {
+	if s.cushion == 0 {
 		return 0
 	}
-	return max(0, s.standby-s.wantedAbove(rank))
+	return max(0, s.cushion-s.wantedAbove(rank))
 }
 
-// wantedAbove is how much of a share the classes before some rank want as their standby.
+// wantedAbove is how much of a share the classes before some rank want as their cushion.
 func (s *Share) wantedAbove(rank int) unit.Kbps {
 	own := s.Of
 	for _, inner := range s.Of.nest {
@@ -72,23 +72,23 @@ func (s *Share) wantedAbove(rank int) unit.Kbps {
 			own = inner
 		}
 	}
-	return s.standbyWanted - own.standbyWanted
+	return s.cushionWanted - own.cushionWanted
 }
 
-// restock brings the standbys of a share's link up to date, and asks for the quota that the share's standby,
+// restock brings the cushions of a share's link up to date, and asks for the quota that the share's cushion,
 // the moves and the renewals lack, ahead of any edge's band. It runs before the policy reviews the share.
 func (q *Accounts) restock(s *Share) {
 	q.excuse(s)
 	if s.Of.nest != nil {
-		s.Of.KeepStandby()
+		s.Of.KeepCushion()
 		for _, sibling := range s.Of.nest {
-			if sibling.standby != sibling.standbyShown && sibling != s {
+			if sibling.cushion != sibling.cushionShown && sibling != s {
 				q.Touch(sibling)
 			}
-			sibling.standbyShown = sibling.standby
+			sibling.cushionShown = sibling.cushion
 		}
 	}
-	amount, least := s.standbyWanted-s.standby, unit.Kbps(1)
+	amount, least := s.cushionWanted-s.cushion, unit.Kbps(1)
 	if s.claims != nil && amount == 0 {
 		least = s.claims.least
 	}

@@ -117,7 +117,7 @@ func (s *Share) queueLine() {
 // line is the share's part of a report.
 func (q *Accounts) line(now unit.Mono, s *Share) wire.ReportLine {
 	l := wire.ReportLine{
-		Link: s.Link, Reuses: s.reuses, Returned: s.returned, Used: s.taken(), Standby: s.standby, Leaving: s.Leaving, Urgent: s.urgent,
+		Link: s.Link, Reuses: s.reuses, Returned: s.returned, Used: s.taken(), Standby: s.cushion, Leaving: s.Leaving, Urgent: s.urgent,
 		Signal: s.gauge.Signal(now, s.taken()), Census: q.takeCensus(now, s), Restored: q.takeRestored(now, s), ByClass: q.useByClass(s), Long: s.long.wanted(),
 	}
 	s.pending, s.urgent, s.told = false, false, s.used

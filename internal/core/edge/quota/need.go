@@ -24,10 +24,10 @@ type Need struct {
 }
 
 func (n *Need) request(k book.Key) policy.Request {
-	return policy.Request{ID: k[0], Rate: n.More, Standby: n.Standby(), Contested: n.contested}
+	return policy.Request{ID: k[0], Rate: n.More, Cushion: n.Cushion(), Contested: n.contested}
 }
 
-func (n *Need) Standby() unit.Kbps { return max(n.Spare-n.Share.Slack(), 0) }
+func (n *Need) Cushion() unit.Kbps { return max(n.Spare-n.Share.Slack(), 0) }
 
 func (n *Need) pastPromise() bool { return n.More > 0 && n.Share.gauge.PastPromise(n.Share.taken()) }
 
@@ -152,15 +152,15 @@ func (w *Weighing) Incurable(now unit.Mono) *call.Answer {
 // AddNeed notes that the request would take so much more of a share. It is of the class with some rank, and the claims of so many classes go first.
 func (w *Weighing) AddNeed(s *Share, more unit.Kbps, rank, ahead int) {
 	if s.nest != nil {
-		s.KeepStandby()
+		s.KeepCushion()
 	}
-	standby := s.standbyFor(rank)
-	if more <= standby {
+	cushion := s.cushionFor(rank)
+	if more <= cushion {
 		more = 0 // The policy's rationing does not apply to a reserved band.
 	}
-	spare := s.Slack() + standby
+	spare := s.Slack() + cushion
 	if s.claims != nil {
-		spare = max(standby, spare-s.keptForMoves(ahead))
+		spare = max(cushion, spare-s.keptForMoves(ahead))
 	}
 	w.Needs = append(w.Needs, Need{Share: s, More: more, Spare: spare})
 }

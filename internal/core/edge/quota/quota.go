@@ -167,9 +167,9 @@ func (q *Accounts) refusals(a *account) (list []view.Refusal) {
 	return list
 }
 
-// Standbys lists the nodes that are next in line to lead this edge's stewards and lead none of them now.
+// NextLeaders lists the nodes that are next in line to lead this edge's stewards and lead none of them now.
 // If there is none, it lists one leader.
-func (q *Accounts) Standbys() []unit.NodeID {
+func (q *Accounts) NextLeaders() []unit.NodeID {
 	var next []unit.NodeID
 	for _, a := range q.accounts {
 		id := a.Second(q.plan)

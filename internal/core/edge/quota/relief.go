@@ -129,7 +129,7 @@ func (s *Share) KeptFrom(rank int) bool {
 // It is nothing once that word has lapsed.
 func (s *Share) Reach(now unit.Mono, rank int) unit.Kbps {
 	if reach := s.relief().Reach; rank < len(reach) && s.CheckedIn() && !s.yielding.lapsed(now) {
-		return max(min(reach[rank], s.Capacity)-s.yielding.spentReach(now), 0) + s.standbyFor(rank)
+		return max(min(reach[rank], s.Capacity)-s.yielding.spentReach(now), 0) + s.cushionFor(rank)
 	}
 	return 0
 }
@@ -304,7 +304,7 @@ func (q *Accounts) useOf(s *Share, rank int) policy.ClassUse {
 	u.Grain, u.Renews = max(loose.Rate, 0)/unit.Kbps(max(loose.Pieces, 1)), loose.Unlisted.RenewedUntil > now
 	u.Joined = loose.Unlisted.JoinedUntil > now
 	if s.claims != nil {
-		u.Stranded = max(s.claims.amount(s.claims.streams[rank].once(s.claims.stranded[rank]))-s.standbyFor(rank), 0)
+		u.Stranded = max(s.claims.amount(s.claims.streams[rank].once(s.claims.stranded[rank]))-s.cushionFor(rank), 0)
 	}
 	return u
 }
@@ -315,7 +315,7 @@ func (q *Accounts) census(s *Share) *policy.Census {
 	if !waits && !s.Relieved() {
 		return nil
 	}
-	c := &policy.Census{Standby: s.standbyWanted, Waits: waits}
+	c := &policy.Census{Standby: s.cushionWanted, Waits: waits}
 	for rank := range max(len(q.plan.Classes), 1) {
 		c.Classes = append(c.Classes, q.useOf(s, rank))
 	}

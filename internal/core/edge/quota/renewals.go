@@ -158,7 +158,7 @@ func (s *Share) room() unit.Kbps {
 	if s.account == nil {
 		return 0
 	}
-	return max(s.Slack(), min(s.gauge.Room(s.taken()), s.unfenced()-s.standby))
+	return max(s.Slack(), min(s.gauge.Room(s.taken()), s.unfenced()-s.cushion))
 }
 
 // unfenced is what the edge's own use and fences leave of a share that has an account.

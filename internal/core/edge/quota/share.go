@@ -18,7 +18,7 @@ type Share struct {
 	granted  unit.Kbps
 	returned unit.Kbps
 	used     unit.Kbps
-	standby  unit.Kbps // This unused quota is kept for the more important classes.
+	cushion  unit.Kbps // This unused quota is kept for the more important classes.
 	inherits bool      // It is a limit that was made while its link's quota covered all use. The ledger copies that quota, which stands in until a statement has its own.
 	Capacity unit.Kbps
 	sharers  int
@@ -28,7 +28,7 @@ type Share struct {
 	removed  bool // The steward has said so, and the plan may not yet.
 	Down     bool
 	touched  bool    // It waits for a review.
-	wanting  bool    // It has asked for quota for its standby or its claims.
+	wanting  bool    // It has asked for quota for its cushion or its claims.
 	claims   *claims // Nil unless reservations wait to move onto it.
 
 	offPathUntil unit.Mono // See Accounts.NoteOffPath.
@@ -45,8 +45,8 @@ type Share struct {
 	Rank          int       // A limit binds the classes from this place in the plan on.
 	Name, class   string    // A rejection names these.
 	band          unit.Kbps // This is the edge's part of what this share allows and the next in the nest does not.
-	standbyWanted unit.Kbps
-	standbyShown  unit.Kbps // The policy has seen this standby.
+	cushionWanted unit.Kbps
+	cushionShown  unit.Kbps // The policy has seen this cushion.
 
 	gauge   policy.Estimator
 	alarm   work.Alarm // Set for the next review.
@@ -64,7 +64,7 @@ type Share struct {
 func (s *Share) quota() unit.Kbps { return s.granted - s.returned }
 
 // taken is the part of the quota that the policy may neither spend nor hand back.
-func (s *Share) taken() unit.Kbps { return s.charged() + s.standby }
+func (s *Share) taken() unit.Kbps { return s.charged() + s.cushion }
 
 func (s *Share) Slack() unit.Kbps { return max(0, s.quota()-s.taken()) }
 

@@ -21,7 +21,7 @@ type Trial struct {
 type trialLoad struct {
 	share   *Share
 	before  unit.Kbps    // This was the share's use.
-	standby unit.Kbps    // This was its standby.
+	cushion unit.Kbps    // This was its cushion.
 	classes []trialClass // By rank; nil on a link without limits.
 	weighed []weighed    // The policy has been asked these.
 	totals  []trialTotal
@@ -36,13 +36,13 @@ type trialLoad struct {
 type trialTotal struct {
 	part    int
 	total   unit.Kbps
-	standby unit.Kbps // So much of it comes from there, or if negative goes there.
+	cushion unit.Kbps // So much of it comes from there, or if negative goes there.
 	ahead   int       // As in AddNeed.
 }
 
 // trialClass is one class's part in a trialLoad.
 type trialClass struct {
-	standby, wantedAbove unit.Kbps // It could use so much of the share's standby, and had to leave so much to others.
+	cushion, wantedAbove unit.Kbps // It could use so much of the share's cushion, and had to leave so much to others.
 	total                unit.Kbps
 }
 
@@ -58,10 +58,10 @@ func (t *Trial) load(s *Share) *trialLoad {
 	if t.byShare == nil {
 		t.byShare = map[*Share]*trialLoad{}
 	}
-	s.KeepStandby()
-	l := &trialLoad{share: s, before: s.used, standby: s.standby, wasOverdrawn: s.Overdrawn(), wasShort: s.short()}
+	s.KeepCushion()
+	l := &trialLoad{share: s, before: s.used, cushion: s.cushion, wasOverdrawn: s.Overdrawn(), wasShort: s.short()}
 	for rank := 0; rank < plan.MaxClasses && s.Of.nest != nil; rank++ {
-		l.classes = append(l.classes, trialClass{standby: s.standbyFor(rank), wantedAbove: s.wantedAbove(rank)})
+		l.classes = append(l.classes, trialClass{cushion: s.cushionFor(rank), wantedAbove: s.wantedAbove(rank)})
 	}
 	t.loads, t.byShare[s] = append(t.loads, l), l
 	return l
@@ -74,10 +74,10 @@ func (l *trialLoad) with(more unit.Kbps, part, rank, ahead int) trialTotal {
 		if i == rank {
 			c.total += more
 		}
-		upTo.standby = min(upTo.standby+max(c.total, 0), c.standby)
+		upTo.cushion = min(upTo.cushion+max(c.total, 0), c.cushion)
 	}
-	if rank < len(l.classes) { // What more important classes have freed goes to their standby first.
-		upTo.standby -= max(l.share.wantedAbove(rank)-l.classes[rank].wantedAbove, 0)
+	if rank < len(l.classes) { // What more important classes have freed goes to their cushion first.
+		upTo.cushion -= max(l.share.wantedAbove(rank)-l.classes[rank].wantedAbove, 0)
 	}
 	return upTo
 }
@@ -85,13 +85,13 @@ func (l *trialLoad) with(more unit.Kbps, part, rank, ahead int) trialTotal {
 // need is a total as one request. The share must stand as it did before the trial.
 func (l *trialLoad) need(upTo trialTotal) Need {
 	s := l.share
-	return Need{Share: s, More: upTo.total - min(upTo.standby, s.standby), Spare: max(s.Slack()-s.keptForMoves(upTo.ahead), 0)}
+	return Need{Share: s, More: upTo.total - min(upTo.cushion, s.cushion), Spare: max(s.Slack()-s.keptForMoves(upTo.ahead), 0)}
 }
 
 // swap has the share stand as it did before the trial, or else again as in it.
 func (l *trialLoad) swap() {
 	s := l.share
-	s.used, l.before, s.standby, l.standby = l.before, s.used, l.standby, s.standby
+	s.used, l.before, s.cushion, l.cushion = l.before, s.used, l.cushion, s.cushion
 }
 
 // Weigh decides one of a part's options by what the batch would then take, with the parts before it.
@@ -156,7 +156,7 @@ func (t *Trial) Undo() {
 		l.share.used = l.before
 	}
 	for _, l := range t.loads {
-		l.share.KeepStandby()
+		l.share.KeepCushion()
 	}
 }
 

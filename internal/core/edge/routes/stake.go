@@ -77,7 +77,7 @@ func (m *Move) stakeOn(now unit.Mono, s *quota.Share, stuck bool) quota.Stake {
 }
 
 // asksOf is the least that a share's steward has to find for the move.
-func (m *Move) asksOf(s *quota.Share) unit.Kbps { return s.BeyondStandby(m.Rank, m.least) }
+func (m *Move) asksOf(s *quota.Share) unit.Kbps { return s.BeyondCushion(m.Rank, m.least) }
 
 // heldUpBy reports whether a share is unlikely to give the move all that it needs soon.
 func (m *Move) heldUpBy(now unit.Mono, s *quota.Share) bool {

@@ -91,7 +91,7 @@ func TestAnEmptiedLinkAdmitsWhatFitsAgain(t *testing.T) {
 			}
 			t.Run(name+"/"+class.Name, func(t *testing.T) {
 				scriptOn(t, net, 2, func(s *stage) {
-					rate := min(class.UpTo.Of(uplink)*99/100, class.UpTo.Of(97*unit.Gbps)) // Other edges keep their standbys.
+					rate := min(class.UpTo.Of(uplink)*99/100, class.UpTo.Of(97*unit.Gbps)) // Other edges keep their cushions.
 					for _, pause := range []time.Duration{0, 0, tick, 5 * tick, 20 * tick, 100 * tick, time.Second, 20 * time.Second} {
 						s.Run(pause)
 						r := s.request("out", rate, time.Hour)

@@ -105,7 +105,7 @@ func TestACallerIsOwedNoRoomThatAnUnansweredReserveHolds(t *testing.T) {
 	})
 }
 
-func TestIdleStandbysLeaveThePromisedFillOfASmallLink(t *testing.T) {
+func TestIdleCushionsLeaveThePromisedFillOfASmallLink(t *testing.T) {
 	const small = 32 * unit.Mbps
 	withClasses := func() *topology.Topology {
 		net := network()

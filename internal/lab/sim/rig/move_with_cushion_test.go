@@ -10,7 +10,7 @@ import (
 )
 
 // Each edge keeps up to 33 Mbps of the core ready for the classes before television. That leaves 833 free, so the move needs its own edge's too.
-func TestAMoveFitsWithTheHelpOfItsEdgesStandby(t *testing.T) {
+func TestAMoveFitsWithTheHelpOfItsEdgesCushion(t *testing.T) {
 	limited := func() *topology.Topology {
 		net := ranked()
 		net.Classes[2].UpTo = plan.Whole / 2
