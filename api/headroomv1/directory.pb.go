@@ -22,6 +22,123 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type GetLeadRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lead of this node's last answer. The node holds the call until that or its partner changes, but in a pair for 5 s at most.
+	Known         *uint64 `protobuf:"varint,1,opt,name=known,proto3,oneof" json:"known,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLeadRequest) Reset() {
+	*x = GetLeadRequest{}
+	mi := &file_headroom_v1_directory_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLeadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLeadRequest) ProtoMessage() {}
+
+func (x *GetLeadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_directory_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLeadRequest.ProtoReflect.Descriptor instead.
+func (*GetLeadRequest) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetLeadRequest) GetKnown() uint64 {
+	if x != nil && x.Known != nil {
+		return *x.Known
+	}
+	return 0
+}
+
+type GetLeadResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Above zero while the node leads. It rises with each takeover, so if both halves claim to lead, the higher is right.
+	Lead uint64 `protobuf:"varint,1,opt,name=lead,proto3" json:"lead,omitempty"`
+	// The node that was called, without its subscribers.
+	Node *DirectoryNode `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// The other half. Unset if the edge has no standby.
+	Partner *DirectoryNode `protobuf:"bytes,3,opt,name=partner,proto3" json:"partner,omitempty"`
+	// The identity of the node's cluster.
+	Cluster       string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLeadResponse) Reset() {
+	*x = GetLeadResponse{}
+	mi := &file_headroom_v1_directory_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLeadResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLeadResponse) ProtoMessage() {}
+
+func (x *GetLeadResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_directory_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLeadResponse.ProtoReflect.Descriptor instead.
+func (*GetLeadResponse) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GetLeadResponse) GetLead() uint64 {
+	if x != nil {
+		return x.Lead
+	}
+	return 0
+}
+
+func (x *GetLeadResponse) GetNode() *DirectoryNode {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *GetLeadResponse) GetPartner() *DirectoryNode {
+	if x != nil {
+		return x.Partner
+	}
+	return nil
+}
+
+func (x *GetLeadResponse) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
 type GetLossesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -30,7 +147,7 @@ type GetLossesRequest struct {
 
 func (x *GetLossesRequest) Reset() {
 	*x = GetLossesRequest{}
-	mi := &file_headroom_v1_directory_proto_msgTypes[0]
+	mi := &file_headroom_v1_directory_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +159,7 @@ func (x *GetLossesRequest) String() string {
 func (*GetLossesRequest) ProtoMessage() {}
 
 func (x *GetLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_directory_proto_msgTypes[0]
+	mi := &file_headroom_v1_directory_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,7 +172,7 @@ func (x *GetLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLossesRequest.ProtoReflect.Descriptor instead.
 func (*GetLossesRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{0}
+	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{2}
 }
 
 type GetLossesResponse struct {
@@ -74,7 +191,7 @@ type GetLossesResponse struct {
 
 func (x *GetLossesResponse) Reset() {
 	*x = GetLossesResponse{}
-	mi := &file_headroom_v1_directory_proto_msgTypes[1]
+	mi := &file_headroom_v1_directory_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -86,7 +203,7 @@ func (x *GetLossesResponse) String() string {
 func (*GetLossesResponse) ProtoMessage() {}
 
 func (x *GetLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_directory_proto_msgTypes[1]
+	mi := &file_headroom_v1_directory_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -99,7 +216,7 @@ func (x *GetLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLossesResponse.ProtoReflect.Descriptor instead.
 func (*GetLossesResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{1}
+	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetLossesResponse) GetForfeitedEdges() []string {
@@ -141,7 +258,7 @@ type GetDirectoryRequest struct {
 
 func (x *GetDirectoryRequest) Reset() {
 	*x = GetDirectoryRequest{}
-	mi := &file_headroom_v1_directory_proto_msgTypes[2]
+	mi := &file_headroom_v1_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -153,7 +270,7 @@ func (x *GetDirectoryRequest) String() string {
 func (*GetDirectoryRequest) ProtoMessage() {}
 
 func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_directory_proto_msgTypes[2]
+	mi := &file_headroom_v1_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -166,7 +283,7 @@ func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*GetDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{2}
+	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetDirectoryRequest) GetGeneration() uint32 {
@@ -195,7 +312,7 @@ type GetDirectoryResponse struct {
 
 func (x *GetDirectoryResponse) Reset() {
 	*x = GetDirectoryResponse{}
-	mi := &file_headroom_v1_directory_proto_msgTypes[3]
+	mi := &file_headroom_v1_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +324,7 @@ func (x *GetDirectoryResponse) String() string {
 func (*GetDirectoryResponse) ProtoMessage() {}
 
 func (x *GetDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_directory_proto_msgTypes[3]
+	mi := &file_headroom_v1_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,7 +337,7 @@ func (x *GetDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*GetDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{3}
+	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetDirectoryResponse) GetDirectory() *Directory {
@@ -265,7 +382,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_headroom_v1_directory_proto_msgTypes[4]
+	mi := &file_headroom_v1_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +394,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_directory_proto_msgTypes[4]
+	mi := &file_headroom_v1_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,7 +407,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{4}
+	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Directory) GetCluster() string {
@@ -363,7 +480,7 @@ func (x *Directory) GetServesEnsure() bool {
 	return false
 }
 
-// DirectoryNode is an edge or a steward machine.
+// DirectoryNode is an edge, its standby or a steward machine.
 type DirectoryNode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -376,14 +493,16 @@ type DirectoryNode struct {
 	// It has been removed from the topology, and may still hold reservations.
 	Draining bool `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
 	// How often its keys have been revoked. A certificate that states fewer is no longer its own.
-	Revocations   uint32 `protobuf:"varint,6,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	Revocations uint32 `protobuf:"varint,6,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	// The edge's standby, if it has one. Either may lead, and GetLead says which does.
+	Standby       *DirectoryNode `protobuf:"bytes,7,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DirectoryNode) Reset() {
 	*x = DirectoryNode{}
-	mi := &file_headroom_v1_directory_proto_msgTypes[5]
+	mi := &file_headroom_v1_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +514,7 @@ func (x *DirectoryNode) String() string {
 func (*DirectoryNode) ProtoMessage() {}
 
 func (x *DirectoryNode) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_directory_proto_msgTypes[5]
+	mi := &file_headroom_v1_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +527,7 @@ func (x *DirectoryNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryNode.ProtoReflect.Descriptor instead.
 func (*DirectoryNode) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{5}
+	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DirectoryNode) GetId() string {
@@ -453,6 +572,13 @@ func (x *DirectoryNode) GetRevocations() uint32 {
 	return 0
 }
 
+func (x *DirectoryNode) GetStandby() *DirectoryNode {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
 // AbandonedEdge is a retired edge whose last events some exports may lack.
 type AbandonedEdge struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -467,7 +593,7 @@ type AbandonedEdge struct {
 
 func (x *AbandonedEdge) Reset() {
 	*x = AbandonedEdge{}
-	mi := &file_headroom_v1_directory_proto_msgTypes[6]
+	mi := &file_headroom_v1_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +605,7 @@ func (x *AbandonedEdge) String() string {
 func (*AbandonedEdge) ProtoMessage() {}
 
 func (x *AbandonedEdge) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_directory_proto_msgTypes[6]
+	mi := &file_headroom_v1_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +618,7 @@ func (x *AbandonedEdge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonedEdge.ProtoReflect.Descriptor instead.
 func (*AbandonedEdge) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{6}
+	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AbandonedEdge) GetId() string {
@@ -520,7 +646,15 @@ var File_headroom_v1_directory_proto protoreflect.FileDescriptor
 
 const file_headroom_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x1bheadroom/v1/directory.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\"\x12\n" +
+	"\x1bheadroom/v1/directory.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\"5\n" +
+	"\x0eGetLeadRequest\x12\x19\n" +
+	"\x05known\x18\x01 \x01(\x04H\x00R\x05known\x88\x01\x01B\b\n" +
+	"\x06_known\"\xa5\x01\n" +
+	"\x0fGetLeadResponse\x12\x12\n" +
+	"\x04lead\x18\x01 \x01(\x04R\x04lead\x12.\n" +
+	"\x04node\x18\x02 \x01(\v2\x1a.headroom.v1.DirectoryNodeR\x04node\x124\n" +
+	"\apartner\x18\x03 \x01(\v2\x1a.headroom.v1.DirectoryNodeR\apartner\x12\x18\n" +
+	"\acluster\x18\x04 \x01(\tR\acluster\"\x12\n" +
 	"\x10GetLossesRequest\"\xab\x01\n" +
 	"\x11GetLossesResponse\x12'\n" +
 	"\x0fforfeited_edges\x18\x01 \x03(\tR\x0eforfeitedEdges\x12!\n" +
@@ -548,21 +682,23 @@ const file_headroom_v1_directory_proto_rawDesc = "" +
 	"\aclasses\x18\a \x03(\tR\aclasses\x12C\n" +
 	"\x0fabandoned_edges\x18\b \x03(\v2\x1a.headroom.v1.AbandonedEdgeR\x0eabandonedEdges\x122\n" +
 	"\x15lists_abandoned_edges\x18\x0f \x01(\bR\x13listsAbandonedEdges\x12#\n" +
-	"\rserves_ensure\x18\x10 \x01(\bR\fservesEnsure\"\xba\x01\n" +
+	"\rserves_ensure\x18\x10 \x01(\bR\fservesEnsure\"\xf0\x01\n" +
 	"\rDirectoryNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12 \n" +
 	"\vsubscribers\x18\x03 \x03(\tR\vsubscribers\x12'\n" +
 	"\x0fsteward_machine\x18\x04 \x01(\bR\x0estewardMachine\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12 \n" +
-	"\vrevocations\x18\x06 \x01(\rR\vrevocations\"Q\n" +
+	"\vrevocations\x18\x06 \x01(\rR\vrevocations\x124\n" +
+	"\astandby\x18\a \x01(\v2\x1a.headroom.v1.DirectoryNodeR\astandby\"Q\n" +
 	"\rAbandonedEdge\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x18\n" +
-	"\aexports\x18\x03 \x03(\tR\aexports2\xb3\x01\n" +
+	"\aexports\x18\x03 \x03(\tR\aexports2\xf9\x01\n" +
 	"\x10DirectoryService\x12S\n" +
 	"\fGetDirectory\x12 .headroom.v1.GetDirectoryRequest\x1a!.headroom.v1.GetDirectoryResponse\x12J\n" +
-	"\tGetLosses\x12\x1d.headroom.v1.GetLossesRequest\x1a\x1e.headroom.v1.GetLossesResponseB\x19Z\x17headroom/api/headroomv1b\x06proto3"
+	"\tGetLosses\x12\x1d.headroom.v1.GetLossesRequest\x1a\x1e.headroom.v1.GetLossesResponse\x12D\n" +
+	"\aGetLead\x12\x1b.headroom.v1.GetLeadRequest\x1a\x1c.headroom.v1.GetLeadResponseB\x19Z\x17headroom/api/headroomv1b\x06proto3"
 
 var (
 	file_headroom_v1_directory_proto_rawDescOnce sync.Once
@@ -576,32 +712,39 @@ func file_headroom_v1_directory_proto_rawDescGZIP() []byte {
 	return file_headroom_v1_directory_proto_rawDescData
 }
 
-var file_headroom_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_headroom_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_headroom_v1_directory_proto_goTypes = []any{
-	(*GetLossesRequest)(nil),     // 0: headroom.v1.GetLossesRequest
-	(*GetLossesResponse)(nil),    // 1: headroom.v1.GetLossesResponse
-	(*GetDirectoryRequest)(nil),  // 2: headroom.v1.GetDirectoryRequest
-	(*GetDirectoryResponse)(nil), // 3: headroom.v1.GetDirectoryResponse
-	(*Directory)(nil),            // 4: headroom.v1.Directory
-	(*DirectoryNode)(nil),        // 5: headroom.v1.DirectoryNode
-	(*AbandonedEdge)(nil),        // 6: headroom.v1.AbandonedEdge
-	(*durationpb.Duration)(nil),  // 7: google.protobuf.Duration
+	(*GetLeadRequest)(nil),       // 0: headroom.v1.GetLeadRequest
+	(*GetLeadResponse)(nil),      // 1: headroom.v1.GetLeadResponse
+	(*GetLossesRequest)(nil),     // 2: headroom.v1.GetLossesRequest
+	(*GetLossesResponse)(nil),    // 3: headroom.v1.GetLossesResponse
+	(*GetDirectoryRequest)(nil),  // 4: headroom.v1.GetDirectoryRequest
+	(*GetDirectoryResponse)(nil), // 5: headroom.v1.GetDirectoryResponse
+	(*Directory)(nil),            // 6: headroom.v1.Directory
+	(*DirectoryNode)(nil),        // 7: headroom.v1.DirectoryNode
+	(*AbandonedEdge)(nil),        // 8: headroom.v1.AbandonedEdge
+	(*durationpb.Duration)(nil),  // 9: google.protobuf.Duration
 }
 var file_headroom_v1_directory_proto_depIdxs = []int32{
-	7, // 0: headroom.v1.GetLossesResponse.age:type_name -> google.protobuf.Duration
-	4, // 1: headroom.v1.GetDirectoryResponse.directory:type_name -> headroom.v1.Directory
-	5, // 2: headroom.v1.Directory.nodes:type_name -> headroom.v1.DirectoryNode
-	7, // 3: headroom.v1.Directory.max_ttl:type_name -> google.protobuf.Duration
-	6, // 4: headroom.v1.Directory.abandoned_edges:type_name -> headroom.v1.AbandonedEdge
-	2, // 5: headroom.v1.DirectoryService.GetDirectory:input_type -> headroom.v1.GetDirectoryRequest
-	0, // 6: headroom.v1.DirectoryService.GetLosses:input_type -> headroom.v1.GetLossesRequest
-	3, // 7: headroom.v1.DirectoryService.GetDirectory:output_type -> headroom.v1.GetDirectoryResponse
-	1, // 8: headroom.v1.DirectoryService.GetLosses:output_type -> headroom.v1.GetLossesResponse
-	7, // [7:9] is the sub-list for method output_type
-	5, // [5:7] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7,  // 0: headroom.v1.GetLeadResponse.node:type_name -> headroom.v1.DirectoryNode
+	7,  // 1: headroom.v1.GetLeadResponse.partner:type_name -> headroom.v1.DirectoryNode
+	9,  // 2: headroom.v1.GetLossesResponse.age:type_name -> google.protobuf.Duration
+	6,  // 3: headroom.v1.GetDirectoryResponse.directory:type_name -> headroom.v1.Directory
+	7,  // 4: headroom.v1.Directory.nodes:type_name -> headroom.v1.DirectoryNode
+	9,  // 5: headroom.v1.Directory.max_ttl:type_name -> google.protobuf.Duration
+	8,  // 6: headroom.v1.Directory.abandoned_edges:type_name -> headroom.v1.AbandonedEdge
+	7,  // 7: headroom.v1.DirectoryNode.standby:type_name -> headroom.v1.DirectoryNode
+	4,  // 8: headroom.v1.DirectoryService.GetDirectory:input_type -> headroom.v1.GetDirectoryRequest
+	2,  // 9: headroom.v1.DirectoryService.GetLosses:input_type -> headroom.v1.GetLossesRequest
+	0,  // 10: headroom.v1.DirectoryService.GetLead:input_type -> headroom.v1.GetLeadRequest
+	5,  // 11: headroom.v1.DirectoryService.GetDirectory:output_type -> headroom.v1.GetDirectoryResponse
+	3,  // 12: headroom.v1.DirectoryService.GetLosses:output_type -> headroom.v1.GetLossesResponse
+	1,  // 13: headroom.v1.DirectoryService.GetLead:output_type -> headroom.v1.GetLeadResponse
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_directory_proto_init() }
@@ -609,13 +752,14 @@ func file_headroom_v1_directory_proto_init() {
 	if File_headroom_v1_directory_proto != nil {
 		return
 	}
+	file_headroom_v1_directory_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_directory_proto_rawDesc), len(file_headroom_v1_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	DirectoryService_GetDirectory_FullMethodName = "/headroom.v1.DirectoryService/GetDirectory"
 	DirectoryService_GetLosses_FullMethodName    = "/headroom.v1.DirectoryService/GetLosses"
+	DirectoryService_GetLead_FullMethodName      = "/headroom.v1.DirectoryService/GetLead"
 )
 
 // DirectoryServiceClient is the client API for DirectoryService service.
@@ -35,6 +36,9 @@ type DirectoryServiceClient interface {
 	// GetLosses asks the stewards what has become of reservations whose edge cannot tell. If the
 	// directory says machines_only, an edge fails it with failed_precondition.
 	GetLosses(ctx context.Context, in *GetLossesRequest, opts ...grpc.CallOption) (*GetLossesResponse, error)
+	// GetLead says whether the node that is called leads its edge, and where the other half of its pair is.
+	// A gateway finds the leader itself, so its callers have no need of this.
+	GetLead(ctx context.Context, in *GetLeadRequest, opts ...grpc.CallOption) (*GetLeadResponse, error)
 }
 
 type directoryServiceClient struct {
@@ -65,6 +69,16 @@ func (c *directoryServiceClient) GetLosses(ctx context.Context, in *GetLossesReq
 	return out, nil
 }
 
+func (c *directoryServiceClient) GetLead(ctx context.Context, in *GetLeadRequest, opts ...grpc.CallOption) (*GetLeadResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetLeadResponse)
+	err := c.cc.Invoke(ctx, DirectoryService_GetLead_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // DirectoryServiceServer is the server API for DirectoryService service.
 // All implementations must embed UnimplementedDirectoryServiceServer
 // for forward compatibility.
@@ -77,6 +91,9 @@ type DirectoryServiceServer interface {
 	// GetLosses asks the stewards what has become of reservations whose edge cannot tell. If the
 	// directory says machines_only, an edge fails it with failed_precondition.
 	GetLosses(context.Context, *GetLossesRequest) (*GetLossesResponse, error)
+	// GetLead says whether the node that is called leads its edge, and where the other half of its pair is.
+	// A gateway finds the leader itself, so its callers have no need of this.
+	GetLead(context.Context, *GetLeadRequest) (*GetLeadResponse, error)
 	mustEmbedUnimplementedDirectoryServiceServer()
 }
 
@@ -92,6 +109,9 @@ func (UnimplementedDirectoryServiceServer) GetDirectory(context.Context, *GetDir
 }
 func (UnimplementedDirectoryServiceServer) GetLosses(context.Context, *GetLossesRequest) (*GetLossesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetLosses not implemented")
+}
+func (UnimplementedDirectoryServiceServer) GetLead(context.Context, *GetLeadRequest) (*GetLeadResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetLead not implemented")
 }
 func (UnimplementedDirectoryServiceServer) mustEmbedUnimplementedDirectoryServiceServer() {}
 func (UnimplementedDirectoryServiceServer) testEmbeddedByValue()                          {}
@@ -150,6 +170,24 @@ func _DirectoryService_GetLosses_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _DirectoryService_GetLead_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetLeadRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DirectoryServiceServer).GetLead(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: DirectoryService_GetLead_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DirectoryServiceServer).GetLead(ctx, req.(*GetLeadRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // DirectoryService_ServiceDesc is the grpc.ServiceDesc for DirectoryService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -164,6 +202,10 @@ var DirectoryService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetLosses",
 			Handler:    _DirectoryService_GetLosses_Handler,
+		},
+		{
+			MethodName: "GetLead",
+			Handler:    _DirectoryService_GetLead_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

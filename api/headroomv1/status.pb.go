@@ -52,6 +52,8 @@ const (
 	Health_HEALTH_MEMORY_FULL Health = 11
 	// It has no path, or each of its paths crosses a link that is down, so it admits nothing new.
 	Health_HEALTH_NO_PATH Health = 12
+	// It is well, but the other half of its pair could not take over.
+	Health_HEALTH_UNPAIRED Health = 13
 )
 
 // Enum value maps for Health.
@@ -70,6 +72,7 @@ var (
 		10: "HEALTH_OTHER_RELEASE",
 		11: "HEALTH_MEMORY_FULL",
 		12: "HEALTH_NO_PATH",
+		13: "HEALTH_UNPAIRED",
 	}
 	Health_value = map[string]int32{
 		"HEALTH_UNSPECIFIED":   0,
@@ -85,6 +88,7 @@ var (
 		"HEALTH_OTHER_RELEASE": 10,
 		"HEALTH_MEMORY_FULL":   11,
 		"HEALTH_NO_PATH":       12,
+		"HEALTH_UNPAIRED":      13,
 	}
 )
 
@@ -378,7 +382,7 @@ type GetClusterResponse struct {
 	// The version of the topology at that edge.
 	PlanVersion uint32     `protobuf:"varint,4,opt,name=plan_version,json=planVersion,proto3" json:"plan_version,omitempty"`
 	Stewards    []*Steward `protobuf:"bytes,5,rep,name=stewards,proto3" json:"stewards,omitempty"`
-	// The edges and the steward machines.
+	// The edges, their standbys and the steward machines.
 	Edges []*EdgeSummary `protobuf:"bytes,6,rep,name=edges,proto3" json:"edges,omitempty"`
 	// Links whose steward has no reachable leader are left out.
 	Links []*Link `protobuf:"bytes,7,rep,name=links,proto3" json:"links,omitempty"`
@@ -1048,6 +1052,86 @@ func (x *Steward) GetUnasked() uint32 {
 	return 0
 }
 
+// Pair is an edge's own node and its standby.
+type Pair struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Edge    string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
+	Standby string                 `protobuf:"bytes,2,opt,name=standby,proto3" json:"standby,omitempty"`
+	// The one of those that answers the edge's calls. Empty if neither is known to.
+	Leader string `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	// The other has all that was confirmed, and can take over.
+	Paired bool `protobuf:"varint,4,opt,name=paired,proto3" json:"paired,omitempty"`
+	// Empty unless one of the two was asked.
+	WhyUnpaired   string `protobuf:"bytes,5,opt,name=why_unpaired,json=whyUnpaired,proto3" json:"why_unpaired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pair) Reset() {
+	*x = Pair{}
+	mi := &file_headroom_v1_status_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pair) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pair) ProtoMessage() {}
+
+func (x *Pair) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_status_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pair.ProtoReflect.Descriptor instead.
+func (*Pair) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Pair) GetEdge() string {
+	if x != nil {
+		return x.Edge
+	}
+	return ""
+}
+
+func (x *Pair) GetStandby() string {
+	if x != nil {
+		return x.Standby
+	}
+	return ""
+}
+
+func (x *Pair) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
+}
+
+func (x *Pair) GetPaired() bool {
+	if x != nil {
+		return x.Paired
+	}
+	return false
+}
+
+func (x *Pair) GetWhyUnpaired() string {
+	if x != nil {
+		return x.WhyUnpaired
+	}
+	return ""
+}
+
 type EdgeSummary struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1092,14 +1176,18 @@ type EdgeSummary struct {
 	// It answers although its home steward has not checked it in, and admits until this time.
 	AloneUntil *timestamppb.Timestamp `protobuf:"bytes,190,opt,name=alone_until,json=aloneUntil,proto3" json:"alone_until,omitempty"`
 	// Under short_ttl, a silent edge's slack and the room of its short reservations return soon after this. Unset once they have.
-	ShortHorizon  *timestamppb.Timestamp `protobuf:"bytes,80,opt,name=short_horizon,json=shortHorizon,proto3" json:"short_horizon,omitempty"`
+	ShortHorizon *timestamppb.Timestamp `protobuf:"bytes,80,opt,name=short_horizon,json=shortHorizon,proto3" json:"short_horizon,omitempty"`
+	// Set for an edge with a standby. All else is then about whichever half leads.
+	Pair *Pair `protobuf:"bytes,30,opt,name=pair,proto3" json:"pair,omitempty"`
+	// Set for a standby, to its edge's id. Its health is that of its own process.
+	StandbyOf     string `protobuf:"bytes,31,opt,name=standby_of,json=standbyOf,proto3" json:"standby_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EdgeSummary) Reset() {
 	*x = EdgeSummary{}
-	mi := &file_headroom_v1_status_proto_msgTypes[9]
+	mi := &file_headroom_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1199,7 @@ func (x *EdgeSummary) String() string {
 func (*EdgeSummary) ProtoMessage() {}
 
 func (x *EdgeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[9]
+	mi := &file_headroom_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1212,7 @@ func (x *EdgeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeSummary.ProtoReflect.Descriptor instead.
 func (*EdgeSummary) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EdgeSummary) GetId() string {
@@ -1302,6 +1390,20 @@ func (x *EdgeSummary) GetShortHorizon() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *EdgeSummary) GetPair() *Pair {
+	if x != nil {
+		return x.Pair
+	}
+	return nil
+}
+
+func (x *EdgeSummary) GetStandbyOf() string {
+	if x != nil {
+		return x.StandbyOf
+	}
+	return ""
+}
+
 // Rejects counts rejections by reason since an edge last started.
 type Rejects struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1319,7 +1421,7 @@ type Rejects struct {
 
 func (x *Rejects) Reset() {
 	*x = Rejects{}
-	mi := &file_headroom_v1_status_proto_msgTypes[10]
+	mi := &file_headroom_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1433,7 @@ func (x *Rejects) String() string {
 func (*Rejects) ProtoMessage() {}
 
 func (x *Rejects) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[10]
+	mi := &file_headroom_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1446,7 @@ func (x *Rejects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejects.ProtoReflect.Descriptor instead.
 func (*Rejects) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Rejects) GetLinkFull() float64 {
@@ -1439,7 +1541,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_headroom_v1_status_proto_msgTypes[11]
+	mi := &file_headroom_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1553,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[11]
+	mi := &file_headroom_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1566,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Link) GetId() string {
@@ -1581,7 +1683,7 @@ type GetLinkRequest struct {
 
 func (x *GetLinkRequest) Reset() {
 	*x = GetLinkRequest{}
-	mi := &file_headroom_v1_status_proto_msgTypes[12]
+	mi := &file_headroom_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1695,7 @@ func (x *GetLinkRequest) String() string {
 func (*GetLinkRequest) ProtoMessage() {}
 
 func (x *GetLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[12]
+	mi := &file_headroom_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1708,7 @@ func (x *GetLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLinkRequest.ProtoReflect.Descriptor instead.
 func (*GetLinkRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetLinkRequest) GetId() string {
@@ -1631,7 +1733,7 @@ type GetLinkResponse struct {
 
 func (x *GetLinkResponse) Reset() {
 	*x = GetLinkResponse{}
-	mi := &file_headroom_v1_status_proto_msgTypes[13]
+	mi := &file_headroom_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1745,7 @@ func (x *GetLinkResponse) String() string {
 func (*GetLinkResponse) ProtoMessage() {}
 
 func (x *GetLinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[13]
+	mi := &file_headroom_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1758,7 @@ func (x *GetLinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLinkResponse.ProtoReflect.Descriptor instead.
 func (*GetLinkResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetLinkResponse) GetLink() *Link {
@@ -1700,7 +1802,7 @@ type ClassLimit struct {
 
 func (x *ClassLimit) Reset() {
 	*x = ClassLimit{}
-	mi := &file_headroom_v1_status_proto_msgTypes[14]
+	mi := &file_headroom_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1814,7 @@ func (x *ClassLimit) String() string {
 func (*ClassLimit) ProtoMessage() {}
 
 func (x *ClassLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[14]
+	mi := &file_headroom_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1827,7 @@ func (x *ClassLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassLimit.ProtoReflect.Descriptor instead.
 func (*ClassLimit) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClassLimit) GetClass() string {
@@ -1770,7 +1872,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_headroom_v1_status_proto_msgTypes[15]
+	mi := &file_headroom_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1884,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[15]
+	mi := &file_headroom_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1897,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Holder) GetEdge() string {
@@ -1856,7 +1958,7 @@ func (x *Holder) GetBriefReturnsAt() *timestamppb.Timestamp {
 
 type GetEdgeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty means the edge that is asked.
+	// Empty means the node that is asked. An edge's id means its standby while that leads, and the response then has the standby's.
 	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1864,7 +1966,7 @@ type GetEdgeRequest struct {
 
 func (x *GetEdgeRequest) Reset() {
 	*x = GetEdgeRequest{}
-	mi := &file_headroom_v1_status_proto_msgTypes[16]
+	mi := &file_headroom_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1978,7 @@ func (x *GetEdgeRequest) String() string {
 func (*GetEdgeRequest) ProtoMessage() {}
 
 func (x *GetEdgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[16]
+	mi := &file_headroom_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1991,7 @@ func (x *GetEdgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEdgeRequest.ProtoReflect.Descriptor instead.
 func (*GetEdgeRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetEdgeRequest) GetId() string {
@@ -1980,14 +2082,16 @@ type GetEdgeResponse struct {
 	// It spends quota from before its start on the links of some steward that has not checked it in, until this time.
 	SpendsUntil *timestamppb.Timestamp `protobuf:"bytes,191,opt,name=spends_until,json=spendsUntil,proto3" json:"spends_until,omitempty"`
 	// Its disk is trusted, and the topology says trust_sync: true, so each write takes one sync and not two.
-	SyncsOnce     bool `protobuf:"varint,165,opt,name=syncs_once,json=syncsOnce,proto3" json:"syncs_once,omitempty"`
+	SyncsOnce bool `protobuf:"varint,165,opt,name=syncs_once,json=syncsOnce,proto3" json:"syncs_once,omitempty"`
+	// Set for either half of an edge with a standby.
+	Pair          *Pair `protobuf:"bytes,200,opt,name=pair,proto3" json:"pair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetEdgeResponse) Reset() {
 	*x = GetEdgeResponse{}
-	mi := &file_headroom_v1_status_proto_msgTypes[17]
+	mi := &file_headroom_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2103,7 @@ func (x *GetEdgeResponse) String() string {
 func (*GetEdgeResponse) ProtoMessage() {}
 
 func (x *GetEdgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[17]
+	mi := &file_headroom_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2116,7 @@ func (x *GetEdgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEdgeResponse.ProtoReflect.Descriptor instead.
 func (*GetEdgeResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetEdgeResponse) GetId() string {
@@ -2331,6 +2435,13 @@ func (x *GetEdgeResponse) GetSyncsOnce() bool {
 	return false
 }
 
+func (x *GetEdgeResponse) GetPair() *Pair {
+	if x != nil {
+		return x.Pair
+	}
+	return nil
+}
+
 // Overdue is the reservations that keep their room past their expiries, because no stopwatch measured a downtime of their edge.
 // It is counted every second, and every 20 s for a million reservations.
 type Overdue struct {
@@ -2346,7 +2457,7 @@ type Overdue struct {
 
 func (x *Overdue) Reset() {
 	*x = Overdue{}
-	mi := &file_headroom_v1_status_proto_msgTypes[18]
+	mi := &file_headroom_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2469,7 @@ func (x *Overdue) String() string {
 func (*Overdue) ProtoMessage() {}
 
 func (x *Overdue) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[18]
+	mi := &file_headroom_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2482,7 @@ func (x *Overdue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overdue.ProtoReflect.Descriptor instead.
 func (*Overdue) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Overdue) GetReservations() uint32 {
@@ -2418,7 +2529,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_headroom_v1_status_proto_msgTypes[19]
+	mi := &file_headroom_v1_status_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2541,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[19]
+	mi := &file_headroom_v1_status_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2554,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{19}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Fence) GetName() string {
@@ -2525,7 +2636,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_headroom_v1_status_proto_msgTypes[20]
+	mi := &file_headroom_v1_status_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2648,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[20]
+	mi := &file_headroom_v1_status_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2661,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{20}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Share) GetLink() string {
@@ -2658,7 +2769,7 @@ type ClassShare struct {
 
 func (x *ClassShare) Reset() {
 	*x = ClassShare{}
-	mi := &file_headroom_v1_status_proto_msgTypes[21]
+	mi := &file_headroom_v1_status_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2781,7 @@ func (x *ClassShare) String() string {
 func (*ClassShare) ProtoMessage() {}
 
 func (x *ClassShare) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[21]
+	mi := &file_headroom_v1_status_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2794,7 @@ func (x *ClassShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassShare.ProtoReflect.Descriptor instead.
 func (*ClassShare) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{21}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ClassShare) GetClass() string {
@@ -2725,7 +2836,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_headroom_v1_status_proto_msgTypes[22]
+	mi := &file_headroom_v1_status_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2737,7 +2848,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[22]
+	mi := &file_headroom_v1_status_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2750,7 +2861,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{22}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Backup) GetEdge() string {
@@ -2849,7 +2960,13 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\awaiting\x18\a \x03(\tR\awaiting\x12\x12\n" +
 	"\x04lost\x18\b \x03(\tR\x04lost\x12\x1c\n" +
 	"\tforgetful\x18\f \x01(\bR\tforgetful\x12\x18\n" +
-	"\aunasked\x18\r \x01(\rR\aunasked\"\x96\b\n" +
+	"\aunasked\x18\r \x01(\rR\aunasked\"\x87\x01\n" +
+	"\x04Pair\x12\x12\n" +
+	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x18\n" +
+	"\astandby\x18\x02 \x01(\tR\astandby\x12\x16\n" +
+	"\x06leader\x18\x03 \x01(\tR\x06leader\x12\x16\n" +
+	"\x06paired\x18\x04 \x01(\bR\x06paired\x12!\n" +
+	"\fwhy_unpaired\x18\x05 \x01(\tR\vwhyUnpaired\"\xdc\b\n" +
 	"\vEdgeSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12+\n" +
@@ -2880,7 +2997,10 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\aoverdue\x182 \x01(\v2\x14.headroom.v1.OverdueR\aoverdue\x12<\n" +
 	"\valone_until\x18\xbe\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"aloneUntil\x12?\n" +
-	"\rshort_horizon\x18P \x01(\v2\x1a.google.protobuf.TimestampR\fshortHorizon\x1a9\n" +
+	"\rshort_horizon\x18P \x01(\v2\x1a.google.protobuf.TimestampR\fshortHorizon\x12%\n" +
+	"\x04pair\x18\x1e \x01(\v2\x11.headroom.v1.PairR\x04pair\x12\x1d\n" +
+	"\n" +
+	"standby_of\x18\x1f \x01(\tR\tstandbyOf\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfe\x01\n" +
@@ -2944,7 +3064,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"brief_kbps\x18P \x01(\x01R\tbriefKbps\x12D\n" +
 	"\x10brief_returns_at\x18Q \x01(\v2\x1a.google.protobuf.TimestampR\x0ebriefReturnsAt\" \n" +
 	"\x0eGetEdgeRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x93\x0f\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xbb\x0f\n" +
 	"\x0fGetEdgeResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fplan_version\x18\x02 \x01(\rR\vplanVersion\x12\x14\n" +
@@ -2997,7 +3117,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x05alone\x18\xbe\x01 \x01(\bR\x05alone\x12>\n" +
 	"\fspends_until\x18\xbf\x01 \x01(\v2\x1a.google.protobuf.TimestampR\vspendsUntil\x12\x1e\n" +
 	"\n" +
-	"syncs_once\x18\xa5\x01 \x01(\bR\tsyncsOnce\x1a9\n" +
+	"syncs_once\x18\xa5\x01 \x01(\bR\tsyncsOnce\x12&\n" +
+	"\x04pair\x18\xc8\x01 \x01(\v2\x11.headroom.v1.PairR\x04pair\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x12\n" +
@@ -3044,7 +3165,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x04full\x18\x04 \x01(\bR\x04full\"9\n" +
 	"\x06Backup\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x1b\n" +
-	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp*\xa0\x02\n" +
+	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp*\xb5\x02\n" +
 	"\x06Health\x12\x16\n" +
 	"\x12HEALTH_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tHEALTH_OK\x10\x01\x12\x11\n" +
@@ -3059,7 +3180,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x14HEALTH_OTHER_RELEASE\x10\n" +
 	"\x12\x16\n" +
 	"\x12HEALTH_MEMORY_FULL\x10\v\x12\x12\n" +
-	"\x0eHEALTH_NO_PATH\x10\f*S\n" +
+	"\x0eHEALTH_NO_PATH\x10\f\x12\x13\n" +
+	"\x0fHEALTH_UNPAIRED\x10\r*S\n" +
 	"\tPowerLoss\x12\x1a\n" +
 	"\x16POWER_LOSS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPOWER_LOSS_FREE\x10\x01\x12\x15\n" +
@@ -3084,7 +3206,7 @@ func file_headroom_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_headroom_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_headroom_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_headroom_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_headroom_v1_status_proto_goTypes = []any{
 	(Health)(0),                   // 0: headroom.v1.Health
 	(PowerLoss)(0),                // 1: headroom.v1.PowerLoss
@@ -3097,94 +3219,97 @@ var file_headroom_v1_status_proto_goTypes = []any{
 	(*Address)(nil),               // 8: headroom.v1.Address
 	(*Problem)(nil),               // 9: headroom.v1.Problem
 	(*Steward)(nil),               // 10: headroom.v1.Steward
-	(*EdgeSummary)(nil),           // 11: headroom.v1.EdgeSummary
-	(*Rejects)(nil),               // 12: headroom.v1.Rejects
-	(*Link)(nil),                  // 13: headroom.v1.Link
-	(*GetLinkRequest)(nil),        // 14: headroom.v1.GetLinkRequest
-	(*GetLinkResponse)(nil),       // 15: headroom.v1.GetLinkResponse
-	(*ClassLimit)(nil),            // 16: headroom.v1.ClassLimit
-	(*Holder)(nil),                // 17: headroom.v1.Holder
-	(*GetEdgeRequest)(nil),        // 18: headroom.v1.GetEdgeRequest
-	(*GetEdgeResponse)(nil),       // 19: headroom.v1.GetEdgeResponse
-	(*Overdue)(nil),               // 20: headroom.v1.Overdue
-	(*Fence)(nil),                 // 21: headroom.v1.Fence
-	(*Share)(nil),                 // 22: headroom.v1.Share
-	(*ClassShare)(nil),            // 23: headroom.v1.ClassShare
-	(*Backup)(nil),                // 24: headroom.v1.Backup
-	nil,                           // 25: headroom.v1.EdgeSummary.LabelsEntry
-	nil,                           // 26: headroom.v1.Link.LabelsEntry
-	nil,                           // 27: headroom.v1.GetEdgeResponse.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 28: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 29: google.protobuf.Duration
+	(*Pair)(nil),                  // 11: headroom.v1.Pair
+	(*EdgeSummary)(nil),           // 12: headroom.v1.EdgeSummary
+	(*Rejects)(nil),               // 13: headroom.v1.Rejects
+	(*Link)(nil),                  // 14: headroom.v1.Link
+	(*GetLinkRequest)(nil),        // 15: headroom.v1.GetLinkRequest
+	(*GetLinkResponse)(nil),       // 16: headroom.v1.GetLinkResponse
+	(*ClassLimit)(nil),            // 17: headroom.v1.ClassLimit
+	(*Holder)(nil),                // 18: headroom.v1.Holder
+	(*GetEdgeRequest)(nil),        // 19: headroom.v1.GetEdgeRequest
+	(*GetEdgeResponse)(nil),       // 20: headroom.v1.GetEdgeResponse
+	(*Overdue)(nil),               // 21: headroom.v1.Overdue
+	(*Fence)(nil),                 // 22: headroom.v1.Fence
+	(*Share)(nil),                 // 23: headroom.v1.Share
+	(*ClassShare)(nil),            // 24: headroom.v1.ClassShare
+	(*Backup)(nil),                // 25: headroom.v1.Backup
+	nil,                           // 26: headroom.v1.EdgeSummary.LabelsEntry
+	nil,                           // 27: headroom.v1.Link.LabelsEntry
+	nil,                           // 28: headroom.v1.GetEdgeResponse.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 29: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 30: google.protobuf.Duration
 }
 var file_headroom_v1_status_proto_depIdxs = []int32{
-	28, // 0: headroom.v1.GetClusterResponse.gathered_at:type_name -> google.protobuf.Timestamp
+	29, // 0: headroom.v1.GetClusterResponse.gathered_at:type_name -> google.protobuf.Timestamp
 	10, // 1: headroom.v1.GetClusterResponse.stewards:type_name -> headroom.v1.Steward
-	11, // 2: headroom.v1.GetClusterResponse.edges:type_name -> headroom.v1.EdgeSummary
-	13, // 3: headroom.v1.GetClusterResponse.links:type_name -> headroom.v1.Link
-	12, // 4: headroom.v1.GetClusterResponse.rejects:type_name -> headroom.v1.Rejects
-	13, // 5: headroom.v1.GetClusterResponse.most_refused:type_name -> headroom.v1.Link
+	12, // 2: headroom.v1.GetClusterResponse.edges:type_name -> headroom.v1.EdgeSummary
+	14, // 3: headroom.v1.GetClusterResponse.links:type_name -> headroom.v1.Link
+	13, // 4: headroom.v1.GetClusterResponse.rejects:type_name -> headroom.v1.Rejects
+	14, // 5: headroom.v1.GetClusterResponse.most_refused:type_name -> headroom.v1.Link
 	9,  // 6: headroom.v1.GetClusterResponse.problems:type_name -> headroom.v1.Problem
-	29, // 7: headroom.v1.GetClusterResponse.longest_freeze:type_name -> google.protobuf.Duration
+	30, // 7: headroom.v1.GetClusterResponse.longest_freeze:type_name -> google.protobuf.Duration
 	8,  // 8: headroom.v1.GetClusterResponse.unreached:type_name -> headroom.v1.Address
 	7,  // 9: headroom.v1.GetClusterResponse.outages:type_name -> headroom.v1.Outage
 	6,  // 10: headroom.v1.GetClusterResponse.stranded:type_name -> headroom.v1.Stranded
-	28, // 11: headroom.v1.Outage.from:type_name -> google.protobuf.Timestamp
-	28, // 12: headroom.v1.Outage.until:type_name -> google.protobuf.Timestamp
-	28, // 13: headroom.v1.Outage.made_at:type_name -> google.protobuf.Timestamp
+	29, // 11: headroom.v1.Outage.from:type_name -> google.protobuf.Timestamp
+	29, // 12: headroom.v1.Outage.until:type_name -> google.protobuf.Timestamp
+	29, // 13: headroom.v1.Outage.made_at:type_name -> google.protobuf.Timestamp
 	0,  // 14: headroom.v1.EdgeSummary.health:type_name -> headroom.v1.Health
-	28, // 15: headroom.v1.EdgeSummary.horizon:type_name -> google.protobuf.Timestamp
-	12, // 16: headroom.v1.EdgeSummary.rejects:type_name -> headroom.v1.Rejects
+	29, // 15: headroom.v1.EdgeSummary.horizon:type_name -> google.protobuf.Timestamp
+	13, // 16: headroom.v1.EdgeSummary.rejects:type_name -> headroom.v1.Rejects
 	1,  // 17: headroom.v1.EdgeSummary.power_loss:type_name -> headroom.v1.PowerLoss
-	25, // 18: headroom.v1.EdgeSummary.labels:type_name -> headroom.v1.EdgeSummary.LabelsEntry
-	28, // 19: headroom.v1.EdgeSummary.last_heard:type_name -> google.protobuf.Timestamp
-	20, // 20: headroom.v1.EdgeSummary.overdue:type_name -> headroom.v1.Overdue
-	28, // 21: headroom.v1.EdgeSummary.alone_until:type_name -> google.protobuf.Timestamp
-	28, // 22: headroom.v1.EdgeSummary.short_horizon:type_name -> google.protobuf.Timestamp
-	26, // 23: headroom.v1.Link.labels:type_name -> headroom.v1.Link.LabelsEntry
-	13, // 24: headroom.v1.GetLinkResponse.link:type_name -> headroom.v1.Link
-	17, // 25: headroom.v1.GetLinkResponse.holders:type_name -> headroom.v1.Holder
-	16, // 26: headroom.v1.GetLinkResponse.limits:type_name -> headroom.v1.ClassLimit
-	0,  // 27: headroom.v1.Holder.health:type_name -> headroom.v1.Health
-	28, // 28: headroom.v1.Holder.returns_at:type_name -> google.protobuf.Timestamp
-	28, // 29: headroom.v1.Holder.brief_returns_at:type_name -> google.protobuf.Timestamp
-	29, // 30: headroom.v1.GetEdgeResponse.clock_offset:type_name -> google.protobuf.Duration
-	28, // 31: headroom.v1.GetEdgeResponse.doubt_until:type_name -> google.protobuf.Timestamp
-	12, // 32: headroom.v1.GetEdgeResponse.rejects:type_name -> headroom.v1.Rejects
-	22, // 33: headroom.v1.GetEdgeResponse.shares:type_name -> headroom.v1.Share
-	24, // 34: headroom.v1.GetEdgeResponse.backups:type_name -> headroom.v1.Backup
-	27, // 35: headroom.v1.GetEdgeResponse.labels:type_name -> headroom.v1.GetEdgeResponse.LabelsEntry
-	1,  // 36: headroom.v1.GetEdgeResponse.power_loss:type_name -> headroom.v1.PowerLoss
-	28, // 37: headroom.v1.GetEdgeResponse.restored_to:type_name -> google.protobuf.Timestamp
-	28, // 38: headroom.v1.GetEdgeResponse.last_heard:type_name -> google.protobuf.Timestamp
-	28, // 39: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
-	21, // 40: headroom.v1.GetEdgeResponse.fences:type_name -> headroom.v1.Fence
-	28, // 41: headroom.v1.GetEdgeResponse.no_new_ids_until:type_name -> google.protobuf.Timestamp
-	28, // 42: headroom.v1.GetEdgeResponse.dates_wanted_until:type_name -> google.protobuf.Timestamp
-	20, // 43: headroom.v1.GetEdgeResponse.overdue:type_name -> headroom.v1.Overdue
-	28, // 44: headroom.v1.GetEdgeResponse.spends_until:type_name -> google.protobuf.Timestamp
-	28, // 45: headroom.v1.Overdue.until:type_name -> google.protobuf.Timestamp
-	28, // 46: headroom.v1.Fence.last_heard:type_name -> google.protobuf.Timestamp
-	28, // 47: headroom.v1.Fence.until:type_name -> google.protobuf.Timestamp
-	28, // 48: headroom.v1.Fence.restored_to:type_name -> google.protobuf.Timestamp
-	28, // 49: headroom.v1.Fence.leased_until:type_name -> google.protobuf.Timestamp
-	28, // 50: headroom.v1.Fence.shrinks_at:type_name -> google.protobuf.Timestamp
-	28, // 51: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
-	23, // 52: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
-	28, // 53: headroom.v1.Share.short_horizon:type_name -> google.protobuf.Timestamp
-	4,  // 54: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
-	14, // 55: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
-	18, // 56: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
-	2,  // 57: headroom.v1.StatusService.ReportExport:input_type -> headroom.v1.ReportExportRequest
-	5,  // 58: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
-	15, // 59: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
-	19, // 60: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
-	3,  // 61: headroom.v1.StatusService.ReportExport:output_type -> headroom.v1.ReportExportResponse
-	58, // [58:62] is the sub-list for method output_type
-	54, // [54:58] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	26, // 18: headroom.v1.EdgeSummary.labels:type_name -> headroom.v1.EdgeSummary.LabelsEntry
+	29, // 19: headroom.v1.EdgeSummary.last_heard:type_name -> google.protobuf.Timestamp
+	21, // 20: headroom.v1.EdgeSummary.overdue:type_name -> headroom.v1.Overdue
+	29, // 21: headroom.v1.EdgeSummary.alone_until:type_name -> google.protobuf.Timestamp
+	29, // 22: headroom.v1.EdgeSummary.short_horizon:type_name -> google.protobuf.Timestamp
+	11, // 23: headroom.v1.EdgeSummary.pair:type_name -> headroom.v1.Pair
+	27, // 24: headroom.v1.Link.labels:type_name -> headroom.v1.Link.LabelsEntry
+	14, // 25: headroom.v1.GetLinkResponse.link:type_name -> headroom.v1.Link
+	18, // 26: headroom.v1.GetLinkResponse.holders:type_name -> headroom.v1.Holder
+	17, // 27: headroom.v1.GetLinkResponse.limits:type_name -> headroom.v1.ClassLimit
+	0,  // 28: headroom.v1.Holder.health:type_name -> headroom.v1.Health
+	29, // 29: headroom.v1.Holder.returns_at:type_name -> google.protobuf.Timestamp
+	29, // 30: headroom.v1.Holder.brief_returns_at:type_name -> google.protobuf.Timestamp
+	30, // 31: headroom.v1.GetEdgeResponse.clock_offset:type_name -> google.protobuf.Duration
+	29, // 32: headroom.v1.GetEdgeResponse.doubt_until:type_name -> google.protobuf.Timestamp
+	13, // 33: headroom.v1.GetEdgeResponse.rejects:type_name -> headroom.v1.Rejects
+	23, // 34: headroom.v1.GetEdgeResponse.shares:type_name -> headroom.v1.Share
+	25, // 35: headroom.v1.GetEdgeResponse.backups:type_name -> headroom.v1.Backup
+	28, // 36: headroom.v1.GetEdgeResponse.labels:type_name -> headroom.v1.GetEdgeResponse.LabelsEntry
+	1,  // 37: headroom.v1.GetEdgeResponse.power_loss:type_name -> headroom.v1.PowerLoss
+	29, // 38: headroom.v1.GetEdgeResponse.restored_to:type_name -> google.protobuf.Timestamp
+	29, // 39: headroom.v1.GetEdgeResponse.last_heard:type_name -> google.protobuf.Timestamp
+	29, // 40: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
+	22, // 41: headroom.v1.GetEdgeResponse.fences:type_name -> headroom.v1.Fence
+	29, // 42: headroom.v1.GetEdgeResponse.no_new_ids_until:type_name -> google.protobuf.Timestamp
+	29, // 43: headroom.v1.GetEdgeResponse.dates_wanted_until:type_name -> google.protobuf.Timestamp
+	21, // 44: headroom.v1.GetEdgeResponse.overdue:type_name -> headroom.v1.Overdue
+	29, // 45: headroom.v1.GetEdgeResponse.spends_until:type_name -> google.protobuf.Timestamp
+	11, // 46: headroom.v1.GetEdgeResponse.pair:type_name -> headroom.v1.Pair
+	29, // 47: headroom.v1.Overdue.until:type_name -> google.protobuf.Timestamp
+	29, // 48: headroom.v1.Fence.last_heard:type_name -> google.protobuf.Timestamp
+	29, // 49: headroom.v1.Fence.until:type_name -> google.protobuf.Timestamp
+	29, // 50: headroom.v1.Fence.restored_to:type_name -> google.protobuf.Timestamp
+	29, // 51: headroom.v1.Fence.leased_until:type_name -> google.protobuf.Timestamp
+	29, // 52: headroom.v1.Fence.shrinks_at:type_name -> google.protobuf.Timestamp
+	29, // 53: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
+	24, // 54: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
+	29, // 55: headroom.v1.Share.short_horizon:type_name -> google.protobuf.Timestamp
+	4,  // 56: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
+	15, // 57: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
+	19, // 58: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
+	2,  // 59: headroom.v1.StatusService.ReportExport:input_type -> headroom.v1.ReportExportRequest
+	5,  // 60: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
+	16, // 61: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
+	20, // 62: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
+	3,  // 63: headroom.v1.StatusService.ReportExport:output_type -> headroom.v1.ReportExportResponse
+	60, // [60:64] is the sub-list for method output_type
+	56, // [56:60] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_status_proto_init() }
@@ -3192,14 +3317,14 @@ func file_headroom_v1_status_proto_init() {
 	if File_headroom_v1_status_proto != nil {
 		return
 	}
-	file_headroom_v1_status_proto_msgTypes[17].OneofWrappers = []any{}
+	file_headroom_v1_status_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_status_proto_rawDesc), len(file_headroom_v1_status_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
