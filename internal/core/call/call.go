@@ -163,6 +163,7 @@ const (
 	Aborted             // aborted: another part of the atomic batch has failed
 	Unsupported         // unimplemented: the cluster's feature version does not allow it yet
 	Overtaken           // The id is known with a higher Sequence, or a Release has barred this one.
+	NotLeader           // unavailable: this half of a pair does not lead, so the request had no effect
 	Outcomes            // One more than the last outcome.
 )
 

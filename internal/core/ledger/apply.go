@@ -47,6 +47,8 @@ func (l *Ledger) perform(op Op) bool {
 		return l.checkIn(op.CheckIn)
 	case op.TakeNumber != nil:
 		return l.takeNumber(op.TakeNumber)
+	case op.Pair != nil:
+		return l.pair(op.Pair)
 	case op.List != nil:
 		return l.list(op.List)
 	case op.Reclaim != nil:
@@ -152,6 +154,9 @@ func (l *Ledger) checkIn(c *CheckIn) bool {
 		l.declare(a, c)
 	case a.Mark.Incarnation != r.Mark.Incarnation:
 		l.fence(a)
+	}
+	if a.Mark.Run != r.Mark.Run {
+		l.beginAlone(c.Node)
 	}
 	a.Mark, a.Open, a.Renewed, a.ShrankAt = r.Mark, true, c.Term.Now, 0
 	l.withdrawOffer(c.Node)

@@ -44,6 +44,8 @@ type Op struct {
 	Allow  *Transfer `pb:"80" since:"8"` // Raise a long allowance.
 	Forgo  *Transfer `pb:"82" since:"8"` // Lower one.
 	Shrink *Reclaim  `pb:"81" since:"8"` // Its Horizon is the short one.
+
+	Pair *Pairing `pb:"210" since:"8"`
 }
 
 // Caller is the run that an operation is for. Operations for any but an account's current

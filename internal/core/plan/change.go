@@ -135,6 +135,7 @@ func (p *Plan) OutlineFor(self unit.NodeID) *Plan {
 // trim writes to the lists at these places, so they must not be shared yet.
 func (p *Plan) trim(self unit.NodeID, nodes, links []int) {
 	p.Outline, p.Inventory, p.History, p.Detours = true, nil, nil, nil
+	self = p.EdgeOf(self)
 	for _, i := range nodes {
 		if i != int(self) {
 			p.Nodes[i].Paths = nil

@@ -17,7 +17,7 @@ func (p *Plan) Hosts() []unit.NodeID {
 	machines := p.HasStewardMachines()
 	var ids []unit.NodeID
 	for i := range p.Nodes {
-		if n := &p.Nodes[i]; n.State == Active && n.StewardMachine == machines {
+		if n := &p.Nodes[i]; n.State == Active && n.StewardMachine == machines && !n.IsStandby() {
 			ids = append(ids, unit.NodeID(i))
 		}
 	}

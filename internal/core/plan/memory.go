@@ -42,6 +42,9 @@ func (p *Plan) NodeMemory() []int64 {
 		add(l.Sharers, ShareMemory)
 		add(l.Former, ShareMemory)
 	})
+	for _, id := range p.Unretired() {
+		needs[id] = needs[p.EdgeOf(id)]
+	}
 	for id, bytes := range p.StewardMemory() {
 		add(p.Stewards[id].Likely(), bytes)
 	}

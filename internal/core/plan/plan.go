@@ -88,7 +88,7 @@ const (
 	Retired            // The node is turned away by its peers.
 )
 
-// Node is one process: an edge, or a steward machine.
+// Node is one process: an edge, an edge's standby, or a steward machine.
 type Node struct {
 	Name     string        `pb:"1"`
 	Region   string        `pb:"2"`
@@ -139,6 +139,10 @@ type Node struct {
 	// takes about a fifth off the wait. It is off by default, since one dropped sync and a loss of power can then overbook a link.
 	// Turn it on for disks with power-loss protection. See journal/one-journal.md.
 	TrustSync bool `pb:"65" since:"8" json:",omitempty"`
+
+	// Standby is set on an edge from when it is given one until that is retired. StandbyOf is set on the standby for life.
+	Standby   *unit.NodeID `pb:"210" since:"8" json:",omitempty"`
+	StandbyOf *unit.NodeID `pb:"211" since:"8" json:",omitempty"`
 }
 
 // SyncsOnce reports whether trust_sync is in force. It is a word about a trusted disk, and says nothing of any other.
@@ -146,8 +150,11 @@ func (n *Node) SyncsOnce() bool { return n.TrustSync && n.TrustDisk == TrustAlwa
 
 // Kind is what messages call the node.
 func (n *Node) Kind() string {
-	if n.StewardMachine {
+	switch {
+	case n.StewardMachine:
 		return "steward machine"
+	case n.IsStandby():
+		return "standby"
 	}
 	return "edge"
 }

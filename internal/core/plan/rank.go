@@ -107,7 +107,7 @@ func (l *Link) follows(old *Link) bool {
 func (p *Plan) closed(nodes, links []int) bool {
 	for _, i := range nodes {
 		n := &p.Nodes[i]
-		if n.Home != nil && int(*n.Home) >= len(p.Stewards) {
+		if n.Home != nil && int(*n.Home) >= len(p.Stewards) || !p.pairClosed(unit.NodeID(i)) {
 			return false
 		}
 		if !below(n.Backups, len(p.Nodes)) || !below(n.FormerBackups, len(p.Nodes)) || !below(n.Peers, len(p.Nodes)) ||

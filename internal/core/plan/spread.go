@@ -148,7 +148,7 @@ type site struct {
 func (p *Plan) siteOf(s *Steward, id unit.NodeID) site {
 	at := site{unseated: len(s.Seats) > 0 && !slices.Contains(s.Seats, id)}
 	if int(id) < len(p.Nodes) {
-		at.region, at.preference = p.Nodes[id].Region, p.Nodes[id].Steward
+		at.region, at.preference = p.Nodes[id].Region, p.Nodes[id].Hosting()
 	}
 	return at
 }

@@ -15,15 +15,15 @@ func (l *leader) isHomeOf(node unit.NodeID) bool {
 	return has && home == l.name.Steward
 }
 
-func (l *leader) takeNumber(s *session, m *wire.TakeNumber) {
+func (l *leader) takeNumber(s *session, machine unit.NodeID, m *wire.TakeNumber) {
 	if !l.isHomeOf(s.node) {
 		return
 	}
 	r, forgotten := l.ahead.Register(s.node), l.mayHaveForgotten(s.node, m.Seen)
-	if repeat := r != nil && r.Numbered.ID == m.Run; !repeat {
+	if repeat := r != nil && r.Numbered.ID == m.Run; !repeat && l.mayStart(s.node, machine, m.Ground, forgotten) {
 		l.do(ledger.Op{TakeNumber: &ledger.Numbering{
 			Node: s.node, Run: m.Run, Seen: m.Seen, Generation: l.name.Generation, Heard: s.caller,
-			Presumed: l.presumedBackups(s.node, forgotten), Key: l.ahead.Inherited.KeyOf(s.node),
+			Presumed: l.presumedBackups(s.node, forgotten), Key: l.ahead.Inherited.KeyOf(s.node), On: wire.HalvesOf(s.node, machine),
 		}})
 	}
 	if s.inTouch && l.ahead.Current(s.caller) == nil {
@@ -61,8 +61,9 @@ func (l *leader) register(node unit.NodeID, forgotten bool) *wire.Register {
 	} else {
 		m.Forgotten = forgotten
 	}
+	m.Holders = l.holders(node, forgotten)
 	if r := l.ahead.Register(node); r != nil {
-		m.Backups, m.Key = r.List.Backups, r.List.Key
+		m.Backups, m.Key, m.NewestOn = r.List.Backups, r.List.Key, r.NumberedOn
 	}
 	if m.Key != nil && m.Key.Withdrawn {
 		m.Key = nil

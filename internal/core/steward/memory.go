@@ -104,6 +104,8 @@ func (l *leader) post(to unit.NodeID, m wire.Message) {
 		if l.tags() {
 			w.PromiseProof = l.tagPromise(to, w.Promise)
 		}
+	case *wire.Paired:
+		m.Commit = l.lastCommit()
 	case *wire.BackupsListed:
 		m.Commit = l.lastCommit()
 	}

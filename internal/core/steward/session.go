@@ -57,11 +57,12 @@ func (l *leader) list(s *session) {
 	}
 }
 
-func (l *leader) receive(from unit.NodeID, m wire.Message) {
+func (l *leader) receive(machine unit.NodeID, m wire.Message) {
 	l.adopt()
-	if l.plan == nil || int(from) >= len(l.plan.Nodes) || len(l.ops) >= maxBacklog || l.ahead.Void {
+	if l.plan == nil || int(machine) >= len(l.plan.Nodes) || len(l.ops) >= maxBacklog || l.ahead.Void {
 		return
 	}
+	from := l.plan.EdgeOf(machine)
 	if agrees := l.crossExamine(from, m); !agrees {
 		return
 	}
@@ -70,7 +71,9 @@ func (l *leader) receive(from unit.NodeID, m wire.Message) {
 		l.sendStanding(l.session(from))
 	case *wire.TakeNumber:
 		l.noteStart(l.session(from))
-		l.takeNumber(l.session(from), m)
+		l.takeNumber(l.session(from), machine, m)
+	case *wire.Pair:
+		l.pair(l.session(from), machine, m)
 	case *wire.ListBackups:
 		l.listBackups(l.session(from), m)
 	case *wire.CheckIn:

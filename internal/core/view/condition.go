@@ -31,6 +31,9 @@ type Condition struct {
 	StrandedRate unit.Kbps `pb:"41" since:"8"`
 
 	Overdue Overdue `pb:"50" since:"8"`
+
+	Unpaired  bool `pb:"210" since:"8"` // The topology gives the edge a standby, and the other half could not take over now.
+	OnStandby bool `pb:"211" since:"8"` // The standby leads.
 }
 
 // Refusal is the Demand that an edge has refused on one link.

@@ -19,6 +19,7 @@ const (
 	InDoubt    Stage = "in-doubt" // It is serving, and what it lost in a break may still be in use.
 	Closed     Stage = "closed"
 	Superseded Stage = "superseded"
+	StandingBy Stage = "standing-by" // It is the half of a pair that does not run the edge.
 )
 
 // Verdict is how a start ended. The API shows these names as its proof.
@@ -31,6 +32,7 @@ const (
 	ClosedLog Verdict = "closed"       // A new run continues a closed log.
 	BoundDisk Verdict = "trusted-disk" // A new run continues the log of a bound disk.
 	MarkedLog Verdict = "boot-mark"    // A new run continues a log that is as this boot left it.
+	Mirrored  Verdict = "standby"      // A new run continues the log that this half of a pair has kept in step with the other's.
 	Broke     Verdict = "none"         // A new incarnation has begun, and the old quota is fenced.
 )
 
@@ -49,6 +51,8 @@ const (
 	AwaitsBackups
 	AwaitsSteward // It answers, and admits on the links of the other stewards.
 	AwaitsTime    // No peer has told it the time yet, and nothing speaks against its clock.
+	Follows       // The other half of its pair leads.
+	AwaitsPartner // Neither half leads, and this one cannot without the other.
 )
 
 // Edge is one edge's own state.
@@ -116,6 +120,9 @@ type Edge struct {
 
 	SpendsUntil unit.Time `pb:"190" since:"8"` // Until then it spends, on the links of a steward that has not checked it in, what a trusted log holds.
 	Unmeasured  bool      `pb:"191" since:"8"` // It cannot spend that, since no stopwatch has measured its downtime.
+
+	Pair        *Pair  `pb:"210" since:"8"` // It is nil unless the node has a partner.
+	Resequenced uint64 `pb:"211" since:"8"` // Unless it is zero, the process's break has given the events from this number on new sequences.
 
 	Overdue  Overdue `pb:"150" since:"8"`
 	Pathless bool    `pb:"131" since:"8"` // It is an edge in service, and its plan gives it no path.

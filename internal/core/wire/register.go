@@ -23,6 +23,8 @@ type TakeNumber struct {
 	Promise Promise        `pb:"4"` // The edge remembers this one.
 
 	Proof proof.Tag `pb:"5" since:"6"` // It is the Promise's.
+
+	Ground Ground `pb:"6" since:"8"`
 }
 
 // Register answers a TakeNumber with all that home has committed of the edge.
@@ -41,6 +43,9 @@ type Register struct {
 	DistrustedIn plan.Rank `pb:"8"`
 
 	Key *LogKey `pb:"9" since:"6"` // It is that of the list of Backups.
+
+	NewestOn Halves `pb:"10" since:"8"`
+	Holders  Halves `pb:"11" since:"8"` // The logs of these machines have all that the edge has confirmed. None is retired.
 }
 
 // Listing is a node that may hold a copy of an edge's log.
