@@ -221,6 +221,7 @@ An entry that is **superseded** describes a design that is gone. One that is **p
 - [An edge's key is not the cluster](an-edges-key.md)
 - [Signed plans](signed-plans.md)
 - [Replacing the CA, revoking a key, and a lost folder](replacing-keys.md)
+- [Renewed certificates travel over the peer connections](renewing-over-peers.md)
 - [A cluster's folder from a backup signs bad certificates](a-stale-folder-signs.md): **partly superseded** by [Six wrong answers to operators](wrong-answers-to-operators.md)
 - [Trying the manual from a fresh clone](first-use.md)
 - [What a second user found](second-use.md)

@@ -1529,6 +1529,104 @@ func (x *ChangeOutagesResponse) GetRefused() []string {
 	return nil
 }
 
+type RenewCertificateRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The new key and certificate, encrypted for the key that the node has now. If it is empty, nothing changes.
+	Sealed        []byte `protobuf:"bytes,2,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewCertificateRequest) Reset() {
+	*x = RenewCertificateRequest{}
+	mi := &file_headroom_v1_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewCertificateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewCertificateRequest) ProtoMessage() {}
+
+func (x *RenewCertificateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewCertificateRequest.ProtoReflect.Descriptor instead.
+func (*RenewCertificateRequest) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RenewCertificateRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *RenewCertificateRequest) GetSealed() []byte {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
+type RenewCertificateResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The certificate that the node now uses, in DER. It is empty if the node does not answer.
+	Certificate   []byte `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewCertificateResponse) Reset() {
+	*x = RenewCertificateResponse{}
+	mi := &file_headroom_v1_admin_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewCertificateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewCertificateResponse) ProtoMessage() {}
+
+func (x *RenewCertificateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admin_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewCertificateResponse.ProtoReflect.Descriptor instead.
+func (*RenewCertificateResponse) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *RenewCertificateResponse) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
 var File_headroom_v1_admin_proto protoreflect.FileDescriptor
 
 const file_headroom_v1_admin_proto_rawDesc = "" +
@@ -1639,12 +1737,17 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\achanged\x18\x03 \x01(\bR\achanged\x12%\n" +
 	"\x0ererouted_paths\x18\x04 \x01(\rR\rreroutedPaths\x12\x1a\n" +
 	"\bisolated\x18\x05 \x03(\tR\bisolated\x12\x18\n" +
-	"\arefused\x18\x06 \x03(\tR\arefused*Z\n" +
+	"\arefused\x18\x06 \x03(\tR\arefused\"E\n" +
+	"\x17RenewCertificateRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
+	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"<\n" +
+	"\x18RenewCertificateResponse\x12 \n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate*Z\n" +
 	"\x04Disk\x12\x14\n" +
 	"\x10DISK_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vDISK_INTACT\x10\x01\x12\x11\n" +
 	"\rDISK_PUT_BACK\x10\x02\x12\x18\n" +
-	"\x14DISK_REPLICAS_INTACT\x10\x032\xe4\x06\n" +
+	"\x14DISK_REPLICAS_INTACT\x10\x032\xc5\a\n" +
 	"\fAdminService\x12D\n" +
 	"\aGetPlan\x12\x1b.headroom.v1.GetPlanRequest\x1a\x1c.headroom.v1.GetPlanResponse\x12G\n" +
 	"\bGetBasis\x12\x1c.headroom.v1.GetBasisRequest\x1a\x1d.headroom.v1.GetBasisResponse\x12A\n" +
@@ -1657,7 +1760,8 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\fSetLinkState\x12 .headroom.v1.SetLinkStateRequest\x1a!.headroom.v1.SetLinkStateResponse\x12M\n" +
 	"\n" +
 	"GetOutages\x12\x1e.headroom.v1.GetOutagesRequest\x1a\x1f.headroom.v1.GetOutagesResponse\x12V\n" +
-	"\rChangeOutages\x12!.headroom.v1.ChangeOutagesRequest\x1a\".headroom.v1.ChangeOutagesResponseB\x19Z\x17headroom/api/headroomv1b\x06proto3"
+	"\rChangeOutages\x12!.headroom.v1.ChangeOutagesRequest\x1a\".headroom.v1.ChangeOutagesResponse\x12_\n" +
+	"\x10RenewCertificate\x12$.headroom.v1.RenewCertificateRequest\x1a%.headroom.v1.RenewCertificateResponseB\x19Z\x17headroom/api/headroomv1b\x06proto3"
 
 var (
 	file_headroom_v1_admin_proto_rawDescOnce sync.Once
@@ -1672,7 +1776,7 @@ func file_headroom_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_headroom_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_headroom_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_headroom_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_headroom_v1_admin_proto_goTypes = []any{
 	(Disk)(0),                        // 0: headroom.v1.Disk
 	(*GetPlanRequest)(nil),           // 1: headroom.v1.GetPlanRequest
@@ -1698,24 +1802,26 @@ var file_headroom_v1_admin_proto_goTypes = []any{
 	(*OutageOrder)(nil),              // 21: headroom.v1.OutageOrder
 	(*ChangeOutagesRequest)(nil),     // 22: headroom.v1.ChangeOutagesRequest
 	(*ChangeOutagesResponse)(nil),    // 23: headroom.v1.ChangeOutagesResponse
-	nil,                              // 24: headroom.v1.GetPlanResponse.HoldersEntry
-	nil,                              // 25: headroom.v1.SuggestAddressesRequest.PeersEntry
-	(*timestamppb.Timestamp)(nil),    // 26: google.protobuf.Timestamp
-	(*Outage)(nil),                   // 27: headroom.v1.Outage
-	(*durationpb.Duration)(nil),      // 28: google.protobuf.Duration
+	(*RenewCertificateRequest)(nil),  // 24: headroom.v1.RenewCertificateRequest
+	(*RenewCertificateResponse)(nil), // 25: headroom.v1.RenewCertificateResponse
+	nil,                              // 26: headroom.v1.GetPlanResponse.HoldersEntry
+	nil,                              // 27: headroom.v1.SuggestAddressesRequest.PeersEntry
+	(*timestamppb.Timestamp)(nil),    // 28: google.protobuf.Timestamp
+	(*Outage)(nil),                   // 29: headroom.v1.Outage
+	(*durationpb.Duration)(nil),      // 30: google.protobuf.Duration
 }
 var file_headroom_v1_admin_proto_depIdxs = []int32{
-	24, // 0: headroom.v1.GetPlanResponse.holders:type_name -> headroom.v1.GetPlanResponse.HoldersEntry
+	26, // 0: headroom.v1.GetPlanResponse.holders:type_name -> headroom.v1.GetPlanResponse.HoldersEntry
 	3,  // 1: headroom.v1.GetBasisResponse.parts:type_name -> headroom.v1.GetBasisRequest
-	25, // 2: headroom.v1.SuggestAddressesRequest.peers:type_name -> headroom.v1.SuggestAddressesRequest.PeersEntry
-	26, // 3: headroom.v1.ForfeitRequest.silent_since:type_name -> google.protobuf.Timestamp
+	27, // 2: headroom.v1.SuggestAddressesRequest.peers:type_name -> headroom.v1.SuggestAddressesRequest.PeersEntry
+	28, // 3: headroom.v1.ForfeitRequest.silent_since:type_name -> google.protobuf.Timestamp
 	0,  // 4: headroom.v1.AttestRequest.disk:type_name -> headroom.v1.Disk
-	27, // 5: headroom.v1.GetOutagesResponse.outages:type_name -> headroom.v1.Outage
-	26, // 6: headroom.v1.OutageOrder.from:type_name -> google.protobuf.Timestamp
-	26, // 7: headroom.v1.OutageOrder.until:type_name -> google.protobuf.Timestamp
-	28, // 8: headroom.v1.OutageOrder.hold:type_name -> google.protobuf.Duration
+	29, // 5: headroom.v1.GetOutagesResponse.outages:type_name -> headroom.v1.Outage
+	28, // 6: headroom.v1.OutageOrder.from:type_name -> google.protobuf.Timestamp
+	28, // 7: headroom.v1.OutageOrder.until:type_name -> google.protobuf.Timestamp
+	30, // 8: headroom.v1.OutageOrder.hold:type_name -> google.protobuf.Duration
 	21, // 9: headroom.v1.ChangeOutagesRequest.orders:type_name -> headroom.v1.OutageOrder
-	27, // 10: headroom.v1.ChangeOutagesResponse.outages:type_name -> headroom.v1.Outage
+	29, // 10: headroom.v1.ChangeOutagesResponse.outages:type_name -> headroom.v1.Outage
 	1,  // 11: headroom.v1.AdminService.GetPlan:input_type -> headroom.v1.GetPlanRequest
 	3,  // 12: headroom.v1.AdminService.GetBasis:input_type -> headroom.v1.GetBasisRequest
 	5,  // 13: headroom.v1.AdminService.GetUse:input_type -> headroom.v1.GetUseRequest
@@ -1727,19 +1833,21 @@ var file_headroom_v1_admin_proto_depIdxs = []int32{
 	17, // 19: headroom.v1.AdminService.SetLinkState:input_type -> headroom.v1.SetLinkStateRequest
 	19, // 20: headroom.v1.AdminService.GetOutages:input_type -> headroom.v1.GetOutagesRequest
 	22, // 21: headroom.v1.AdminService.ChangeOutages:input_type -> headroom.v1.ChangeOutagesRequest
-	2,  // 22: headroom.v1.AdminService.GetPlan:output_type -> headroom.v1.GetPlanResponse
-	4,  // 23: headroom.v1.AdminService.GetBasis:output_type -> headroom.v1.GetBasisResponse
-	6,  // 24: headroom.v1.AdminService.GetUse:output_type -> headroom.v1.GetUseResponse
-	10, // 25: headroom.v1.AdminService.ProposePlan:output_type -> headroom.v1.ProposePlanResponse
-	8,  // 26: headroom.v1.AdminService.SuggestAddresses:output_type -> headroom.v1.SuggestAddressesResponse
-	12, // 27: headroom.v1.AdminService.EndFences:output_type -> headroom.v1.EndFencesResponse
-	14, // 28: headroom.v1.AdminService.Forfeit:output_type -> headroom.v1.ForfeitResponse
-	16, // 29: headroom.v1.AdminService.Attest:output_type -> headroom.v1.AttestResponse
-	18, // 30: headroom.v1.AdminService.SetLinkState:output_type -> headroom.v1.SetLinkStateResponse
-	20, // 31: headroom.v1.AdminService.GetOutages:output_type -> headroom.v1.GetOutagesResponse
-	23, // 32: headroom.v1.AdminService.ChangeOutages:output_type -> headroom.v1.ChangeOutagesResponse
-	22, // [22:33] is the sub-list for method output_type
-	11, // [11:22] is the sub-list for method input_type
+	24, // 22: headroom.v1.AdminService.RenewCertificate:input_type -> headroom.v1.RenewCertificateRequest
+	2,  // 23: headroom.v1.AdminService.GetPlan:output_type -> headroom.v1.GetPlanResponse
+	4,  // 24: headroom.v1.AdminService.GetBasis:output_type -> headroom.v1.GetBasisResponse
+	6,  // 25: headroom.v1.AdminService.GetUse:output_type -> headroom.v1.GetUseResponse
+	10, // 26: headroom.v1.AdminService.ProposePlan:output_type -> headroom.v1.ProposePlanResponse
+	8,  // 27: headroom.v1.AdminService.SuggestAddresses:output_type -> headroom.v1.SuggestAddressesResponse
+	12, // 28: headroom.v1.AdminService.EndFences:output_type -> headroom.v1.EndFencesResponse
+	14, // 29: headroom.v1.AdminService.Forfeit:output_type -> headroom.v1.ForfeitResponse
+	16, // 30: headroom.v1.AdminService.Attest:output_type -> headroom.v1.AttestResponse
+	18, // 31: headroom.v1.AdminService.SetLinkState:output_type -> headroom.v1.SetLinkStateResponse
+	20, // 32: headroom.v1.AdminService.GetOutages:output_type -> headroom.v1.GetOutagesResponse
+	23, // 33: headroom.v1.AdminService.ChangeOutages:output_type -> headroom.v1.ChangeOutagesResponse
+	25, // 34: headroom.v1.AdminService.RenewCertificate:output_type -> headroom.v1.RenewCertificateResponse
+	23, // [23:35] is the sub-list for method output_type
+	11, // [11:23] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name
@@ -1757,7 +1865,7 @@ func file_headroom_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_admin_proto_rawDesc), len(file_headroom_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

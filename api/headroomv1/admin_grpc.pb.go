@@ -30,6 +30,7 @@ const (
 	AdminService_SetLinkState_FullMethodName     = "/headroom.v1.AdminService/SetLinkState"
 	AdminService_GetOutages_FullMethodName       = "/headroom.v1.AdminService/GetOutages"
 	AdminService_ChangeOutages_FullMethodName    = "/headroom.v1.AdminService/ChangeOutages"
+	AdminService_RenewCertificate_FullMethodName = "/headroom.v1.AdminService/RenewCertificate"
 )
 
 // AdminServiceClient is the client API for AdminService service.
@@ -74,6 +75,9 @@ type AdminServiceClient interface {
 	// an order that cannot be carried out, and fails with invalid_argument if none can. It fails with failed_precondition
 	// if the cluster keeps no inventory, and with aborted if anything has been changed since the basis.
 	ChangeOutages(ctx context.Context, in *ChangeOutagesRequest, opts ...grpc.CallOption) (*ChangeOutagesResponse, error)
+	// RenewCertificate shows a running node's certificate, or gives the node a new one. It fails with
+	// failed_precondition if the node cannot use or save that.
+	RenewCertificate(ctx context.Context, in *RenewCertificateRequest, opts ...grpc.CallOption) (*RenewCertificateResponse, error)
 }
 
 type adminServiceClient struct {
@@ -194,6 +198,16 @@ func (c *adminServiceClient) ChangeOutages(ctx context.Context, in *ChangeOutage
 	return out, nil
 }
 
+func (c *adminServiceClient) RenewCertificate(ctx context.Context, in *RenewCertificateRequest, opts ...grpc.CallOption) (*RenewCertificateResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RenewCertificateResponse)
+	err := c.cc.Invoke(ctx, AdminService_RenewCertificate_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServiceServer is the server API for AdminService service.
 // All implementations must embed UnimplementedAdminServiceServer
 // for forward compatibility.
@@ -236,6 +250,9 @@ type AdminServiceServer interface {
 	// an order that cannot be carried out, and fails with invalid_argument if none can. It fails with failed_precondition
 	// if the cluster keeps no inventory, and with aborted if anything has been changed since the basis.
 	ChangeOutages(context.Context, *ChangeOutagesRequest) (*ChangeOutagesResponse, error)
+	// RenewCertificate shows a running node's certificate, or gives the node a new one. It fails with
+	// failed_precondition if the node cannot use or save that.
+	RenewCertificate(context.Context, *RenewCertificateRequest) (*RenewCertificateResponse, error)
 	mustEmbedUnimplementedAdminServiceServer()
 }
 
@@ -278,6 +295,9 @@ func (UnimplementedAdminServiceServer) GetOutages(context.Context, *GetOutagesRe
 }
 func (UnimplementedAdminServiceServer) ChangeOutages(context.Context, *ChangeOutagesRequest) (*ChangeOutagesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeOutages not implemented")
+}
+func (UnimplementedAdminServiceServer) RenewCertificate(context.Context, *RenewCertificateRequest) (*RenewCertificateResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RenewCertificate not implemented")
 }
 func (UnimplementedAdminServiceServer) mustEmbedUnimplementedAdminServiceServer() {}
 func (UnimplementedAdminServiceServer) testEmbeddedByValue()                      {}
@@ -498,6 +518,24 @@ func _AdminService_ChangeOutages_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_RenewCertificate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RenewCertificateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).RenewCertificate(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_RenewCertificate_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).RenewCertificate(ctx, req.(*RenewCertificateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // AdminService_ServiceDesc is the grpc.ServiceDesc for AdminService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -548,6 +586,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ChangeOutages",
 			Handler:    _AdminService_ChangeOutages_Handler,
+		},
+		{
+			MethodName: "RenewCertificate",
+			Handler:    _AdminService_RenewCertificate_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

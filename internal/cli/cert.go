@@ -30,13 +30,15 @@ func (f *certFlags) register(cmd *cobra.Command) {
 
 func newCertRenewCommand() *cobra.Command {
 	var f certFlags
-	var yes bool
+	var yes, acrossCAs bool
 	cmd := &cobra.Command{
 		Use:   "renew [EDGE...]",
 		Short: "Give edges new keys and certificates; by default all of them",
-		Long: `Write a new nodes/EDGE/node.pem in the cluster's folder, and print its path. Copy it over the
-one in the node's folder on its machine. A running node takes it up by itself, and drops no
-connection. While the CA is being replaced, copy the ca.crt beside it too.
+		Long: `Write a new nodes/EDGE/node.pem in the cluster's folder, print its path, and send it to the
+node through the cluster. Only that node can read its new key, and it drops no connection.
+
+The command names each node that did not get its file, and why. Renew that node again later, or
+copy the file over the one in its folder. While the CA is being replaced, copy the ca.crt beside it too.
 
 No certificate outlasts the CA. If that ends within 30 days, the command says so and exits with 1.`,
 		RunE: func(cmd *cobra.Command, edges []string) error {
@@ -64,6 +66,9 @@ No certificate outlasts the CA. If that ends within 30 days, the command says so
 			if err != nil {
 				return err
 			}
+			if err := cluster.deliver(cmd, ids, paths, acrossCAs); err != nil {
+				return err
+			}
 			// A job that renews by itself sees only the exit code.
 			if err := endsEarly(authority, min(f.validity(), pki.Warning)); err != nil {
 				return fmt.Errorf("the new certificates are running out too: %w", err)
@@ -74,6 +79,7 @@ No certificate outlasts the CA. If that ends within 30 days, the command says so
 	}
 	f.register(cmd)
 	cmd.Flags().BoolVar(&yes, "yes", false, "sign although no node answers; the folder must not be an old backup")
+	cmd.Flags().BoolVar(&acrossCAs, "old-ca-is-safe", false, "send new keys also to nodes that have a certificate from an older CA; never if that CA's key may have been stolen")
 	return cmd
 }
 

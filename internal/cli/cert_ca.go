@@ -117,7 +117,8 @@ func newCertNewCACommand() *cobra.Command {
 		Long: `Begin replacing the CA. Nothing stops, and the old CA's key is not needed. Then:
 
   1. Give callers the new ca.crt or client.json, which trust both CAs.
-  2. Run 'headroom cert renew', and copy each edge's node.pem and ca.crt to its machine.
+  2. Run 'headroom cert renew --old-ca-is-safe'. If the old CA's key may have been stolen, leave
+     that flag out, and copy each edge's node.pem and ca.crt to its machine.
   3. Run 'headroom cert drop-old-ca'.
 
 If the old CA or all edges' certificates have expired, no edge can be asked. The command then changes
@@ -157,7 +158,8 @@ func stageAuthority(folder *nodedir.Cluster, own *pki.Authority) (*pki.Authority
 }
 
 const afterNewCA = "  1. Give callers the new ca.crt or client.json in %s.\n" +
-	"  2. Run 'headroom cert renew', and copy each edge's node.pem and ca.crt to its machine.\n  3. Run 'headroom cert drop-old-ca'.\n"
+	"  2. Run 'headroom cert renew', and copy each edge's node.pem and ca.crt to its machine.\n" +
+	"     If the old CA is still valid and its key is safe, --old-ca-is-safe sends them for you.\n  3. Run 'headroom cert drop-old-ca'.\n"
 
 // replaceExpiredCA asks no edge, since none can prove itself any more. Edges learn of the new CA from the ca.crt
 // that is copied to them, and the plan does when the old one is dropped.

@@ -38,6 +38,8 @@ type Identity struct {
 	trusting sync.Mutex
 	inFolder []*x509.Certificate // These are the authorities that the node's folder has named.
 
+	renewing sync.Mutex // It is held by Renew, so that no two renewals are sealed to one key and both taken.
+
 	mu        sync.Mutex
 	text      []byte // This is the file as last read, good or bad.
 	refusedBy *trust // Set if that file was refused, since it may be good under a later plan.

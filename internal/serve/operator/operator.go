@@ -85,6 +85,8 @@ type Service struct {
 	Log *slog.Logger
 	// Pause is called before each slice of work that grows with the fleet. It too may be replaced.
 	Pause func()
+	// Identity must be set before the first call of RenewCertificate.
+	Identity Identity
 
 	node       Node
 	tokens     Tokens

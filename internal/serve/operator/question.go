@@ -51,6 +51,7 @@ const (
 	topicReplicasIntact // As topicIntact, but not for your edge.
 	topicDeclared       // Links have been declared down or up, so make their outages agree.
 	topicHolders        // As topicBooks, with the holders of every link.
+	topicCertificate    // Take the certificate in Sealed, if there is one, and show the one in use.
 )
 
 // question is what one node asks another on an operator's behalf.
@@ -87,6 +88,8 @@ type question struct {
 
 	Links []string  `pb:"80" since:"8"`
 	Fate  disk.Fate `pb:"90" since:"8"`
+
+	Sealed []byte `pb:"130" since:"8"`
 }
 
 type reply struct {
@@ -116,6 +119,8 @@ type reply struct {
 	Keys []ledger.EdgeKey `pb:"60" since:"7"` // Only a steward machine is told these.
 
 	Down []string `pb:"80" since:"8"` // Of the links that were asked about.
+
+	Certificate []byte `pb:"130" since:"8"`
 }
 
 // sighting is what a node knows of one steward.
@@ -280,6 +285,9 @@ func (s *Service) answer(ctx context.Context, q question) (reply, error) {
 	author, err := s.author(q)
 	if err != nil {
 		return reply{}, err
+	}
+	if q.Topic == topicCertificate {
+		return s.renewOwnCertificate(q, author)
 	}
 	return reply{}, s.obey(ctx, q, author)
 }

@@ -32,4 +32,5 @@ func (r routes) operator(s *rpc.Server, o *operator.Service) {
 	forAdmin(r, o, v1.AdminService_GetOutages_FullMethodName, o.GetOutages)
 	forAdmin(r, o, v1.AdminService_ChangeOutages_FullMethodName, o.ChangeOutages)
 	forAdmin(r, o, v1.AdminService_EndFences_FullMethodName, o.EndFences)
+	forAdmin(r, o, v1.AdminService_RenewCertificate_FullMethodName, o.RenewCertificate)
 }

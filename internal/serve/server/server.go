@@ -43,6 +43,7 @@ type Config struct {
 	ExportsFile string // The edge remembers its exports here. If it is empty, they are forgotten with the process.
 
 	CertExpires func() time.Time // This is when the node's certificate expires, for the metrics.
+	Identity    operator.Identity
 	Timings     *metrics.Timings // This may be nil.
 	Log         *slog.Logger
 
@@ -79,7 +80,7 @@ func New(c Config) (*Server, error) {
 	parties := newParties(&c, limits, background)
 	guard, pause := newGuard(&c, parties), parties.operators.readers.pause
 	s := &Server{config: c, limits: limits, background: background, parties: parties, operator: operator.NewService(c.Backend, guard.operatorToken)}
-	s.operator.Log, s.operator.Pause = c.Log, pause
+	s.operator.Log, s.operator.Pause, s.operator.Identity = c.Log, pause, c.Identity
 	s.operator.KeepExportsIn(c.ExportsFile)
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	registry := metrics.New(c.Backend, c.Backend.Traffic, c.CertExpires, pause)

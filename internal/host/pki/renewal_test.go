@@ -1,0 +1,80 @@
+package pki
+
+import (
+	"bytes"
+	"crypto/x509"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+func folderOf(t *testing.T, a *Authority, s Subject) *Identity {
+	t.Helper()
+	dir := t.TempDir()
+	write(t, filepath.Join(dir, AuthoritiesFile), a.CertPEM())
+	write(t, filepath.Join(dir, "node.pem"), must(a.Issue(s, time.Hour)))
+	return must(LoadIdentity(s.ID, filepath.Join(dir, "node.pem"), a.CertPEM(), slog.New(slog.DiscardHandler)))
+}
+
+func TestANewKeyIsSealedOnlyForTheNodesValidCertificate(t *testing.T) {
+	ours, older := must(NewAuthority("c")), must(NewAuthority("c"))
+	node := Subject{Cluster: "c", ID: 1, Name: "e1", Revocations: 1}
+	renewed := must(ours.Issue(node, time.Hour))
+	for name, c := range map[string]struct {
+		shown  []byte
+		sealed bool
+	}{
+		"its own":           {must(ours.Issue(node, time.Hour)), true},
+		"another node's":    {must(ours.Issue(Subject{Cluster: "c", ID: 2, Name: "e1", Revocations: 1}, time.Hour)), false},
+		"another cluster's": {must(ours.Issue(Subject{Cluster: "d", ID: 1, Name: "e1", Revocations: 1}, time.Hour)), false},
+		"a revoked one":     {must(ours.Issue(Subject{Cluster: "c", ID: 1, Name: "e1"}, time.Hour)), false},
+		"an expired one":    {must(ours.Issue(node, -time.Hour)), false},
+		"an older CA's":     {must(older.Issue(node, time.Hour)), false},
+	} {
+		_, err := SealRenewal(renewed, AllCertificates(c.shown)[0].Raw, []*x509.Certificate{ours.Certificate()})
+		if (err == nil) != c.sealed {
+			t.Errorf("sealing for %s gives %v", name, err)
+		}
+	}
+}
+
+func TestANodeTakesOnlyARenewalThatItCouldStartWith(t *testing.T) {
+	ours, theirs := must(NewAuthority("c")), must(NewAuthority("c"))
+	subject := Subject{Cluster: "c", ID: 1, Name: "e1"}
+	node, relay := folderOf(t, ours, subject), folderOf(t, ours, Subject{Cluster: "c", ID: 2, Name: "e2"})
+	seal := func(text []byte) []byte {
+		return must(SealRenewal(text, node.Shown(), []*x509.Certificate{ours.Certificate()}))
+	}
+	held, renewed := must(os.ReadFile(node.path)), must(ours.Issue(subject, time.Hour))
+	overtaken, sealed := seal(must(ours.Issue(subject, time.Hour))), seal(renewed)
+
+	if _, err := relay.unseal(sealed); err == nil {
+		t.Error("another node reads the new key")
+	}
+	for name, bad := range map[string][]byte{"a stranger's": seal(must(theirs.Issue(subject, time.Hour))), "a cut one": sealed[:len(sealed)-1], "a plain one": renewed} {
+		if node.Renew(bad) == nil || !bytes.Equal(must(os.ReadFile(node.path)), held) {
+			t.Errorf("%s is taken", name)
+		}
+	}
+	if err := node.Renew(sealed); err != nil || !bytes.Equal(node.Shown(), AllCertificates(renewed)[0].Raw) {
+		t.Fatalf("the renewal is not in use: %v", err)
+	}
+	if node.Renew(overtaken) == nil {
+		t.Error("a late renewal undoes a newer one")
+	}
+}
+
+func TestARenewalWritesThroughASymbolicLink(t *testing.T) {
+	ours, subject := must(NewAuthority("c")), Subject{Cluster: "c", ID: 1, Name: "e1"}
+	node, managed := folderOf(t, ours, subject), filepath.Join(t.TempDir(), "managed.pem")
+	if os.Rename(node.path, managed) != nil || os.Symlink(managed, node.path) != nil {
+		t.Fatal("cannot make the link")
+	}
+	renewed := must(ours.Issue(subject, time.Hour))
+	err := node.Renew(must(SealRenewal(renewed, node.Shown(), []*x509.Certificate{ours.Certificate()})))
+	if err != nil || !bytes.Equal(must(os.ReadFile(managed)), renewed) {
+		t.Errorf("the link's target is not renewed: %v", err)
+	}
+}
