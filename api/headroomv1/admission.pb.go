@@ -477,8 +477,10 @@ type Rejection struct {
 	// The edge cannot rule out that an earlier attempt with the same id is live: repeat the request, or release the id.
 	// It is set with REASON_CATCHING_UP, and with any reason when a fenced edge rejects a Reserve.
 	EarlierMayBeLive *bool `protobuf:"varint,7,opt,name=earlier_may_be_live,json=earlierMayBeLive,proto3,oneof" json:"earlier_may_be_live,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The topology has enforce: false for this edge or class, so let the traffic through and go on asking. Nothing was booked.
+	Advisory      *bool `protobuf:"varint,8,opt,name=advisory,proto3,oneof" json:"advisory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rejection) Reset() {
@@ -556,6 +558,13 @@ func (x *Rejection) GetEdgeTime() *timestamppb.Timestamp {
 func (x *Rejection) GetEarlierMayBeLive() bool {
 	if x != nil && x.EarlierMayBeLive != nil {
 		return *x.EarlierMayBeLive
+	}
+	return false
+}
+
+func (x *Rejection) GetAdvisory() bool {
+	if x != nil && x.Advisory != nil {
+		return *x.Advisory
 	}
 	return false
 }
@@ -1716,6 +1725,144 @@ func (*ModifyResponse_Admitted) isModifyResponse_Result() {}
 
 func (*ModifyResponse_Rejected) isModifyResponse_Result() {}
 
+// HintRequest has the fields of the request that is to come, with the meanings and numbers of ReserveRequest.
+// For a request with options, give the best. If the id is live, only what the new terms would add is fetched.
+type HintRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Links         []string               `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
+	Kbps          uint32                 `protobuf:"varint,4,opt,name=kbps,proto3" json:"kbps,omitempty"`
+	Class         string                 `protobuf:"bytes,6,opt,name=class,proto3" json:"class,omitempty"`
+	Group         string                 `protobuf:"bytes,7,opt,name=group,proto3" json:"group,omitempty"`
+	Owner         string                 `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
+	Tenant        string                 `protobuf:"bytes,14,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HintRequest) Reset() {
+	*x = HintRequest{}
+	mi := &file_headroom_v1_admission_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HintRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HintRequest) ProtoMessage() {}
+
+func (x *HintRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admission_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HintRequest.ProtoReflect.Descriptor instead.
+func (*HintRequest) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *HintRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *HintRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *HintRequest) GetLinks() []string {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *HintRequest) GetKbps() uint32 {
+	if x != nil {
+		return x.Kbps
+	}
+	return 0
+}
+
+func (x *HintRequest) GetClass() string {
+	if x != nil {
+		return x.Class
+	}
+	return ""
+}
+
+func (x *HintRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *HintRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *HintRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+type HintResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HintResponse) Reset() {
+	*x = HintResponse{}
+	mi := &file_headroom_v1_admission_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HintResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HintResponse) ProtoMessage() {}
+
+func (x *HintResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admission_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HintResponse.ProtoReflect.Descriptor instead.
+func (*HintResponse) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{14}
+}
+
 type GetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1727,7 +1874,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[13]
+	mi := &file_headroom_v1_admission_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1886,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[13]
+	mi := &file_headroom_v1_admission_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1899,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{13}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetRequest) GetId() string {
@@ -1778,7 +1925,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[14]
+	mi := &file_headroom_v1_admission_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1937,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[14]
+	mi := &file_headroom_v1_admission_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1950,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{14}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetResponse) GetReservation() *Reservation {
@@ -1836,7 +1983,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[15]
+	mi := &file_headroom_v1_admission_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +1995,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[15]
+	mi := &file_headroom_v1_admission_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +2008,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{15}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListRequest) GetPageSize() uint32 {
@@ -1927,7 +2074,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[16]
+	mi := &file_headroom_v1_admission_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2086,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[16]
+	mi := &file_headroom_v1_admission_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2099,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{16}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListResponse) GetReservations() []*Reservation {
@@ -2010,7 +2157,7 @@ type ListRejectionsRequest struct {
 
 func (x *ListRejectionsRequest) Reset() {
 	*x = ListRejectionsRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[17]
+	mi := &file_headroom_v1_admission_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2169,7 @@ func (x *ListRejectionsRequest) String() string {
 func (*ListRejectionsRequest) ProtoMessage() {}
 
 func (x *ListRejectionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[17]
+	mi := &file_headroom_v1_admission_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2182,7 @@ func (x *ListRejectionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRejectionsRequest.ProtoReflect.Descriptor instead.
 func (*ListRejectionsRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{17}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListRejectionsRequest) GetOwner() string {
@@ -2066,7 +2213,7 @@ type ListRejectionsResponse struct {
 
 func (x *ListRejectionsResponse) Reset() {
 	*x = ListRejectionsResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[18]
+	mi := &file_headroom_v1_admission_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2225,7 @@ func (x *ListRejectionsResponse) String() string {
 func (*ListRejectionsResponse) ProtoMessage() {}
 
 func (x *ListRejectionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[18]
+	mi := &file_headroom_v1_admission_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2238,7 @@ func (x *ListRejectionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRejectionsResponse.ProtoReflect.Descriptor instead.
 func (*ListRejectionsResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{18}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListRejectionsResponse) GetRejections() []*RecentRejection {
@@ -2143,7 +2290,7 @@ type RecentRejection struct {
 
 func (x *RecentRejection) Reset() {
 	*x = RecentRejection{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[19]
+	mi := &file_headroom_v1_admission_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2302,7 @@ func (x *RecentRejection) String() string {
 func (*RecentRejection) ProtoMessage() {}
 
 func (x *RecentRejection) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[19]
+	mi := &file_headroom_v1_admission_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2315,7 @@ func (x *RecentRejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentRejection.ProtoReflect.Descriptor instead.
 func (*RecentRejection) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{19}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecentRejection) GetAt() *timestamppb.Timestamp {
@@ -2299,7 +2446,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[20]
+	mi := &file_headroom_v1_admission_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2458,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[20]
+	mi := &file_headroom_v1_admission_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2471,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{20}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListEventsRequest) GetAfter() string {
@@ -2374,7 +2521,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[21]
+	mi := &file_headroom_v1_admission_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2533,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[21]
+	mi := &file_headroom_v1_admission_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2546,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{21}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -2451,7 +2598,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[22]
+	mi := &file_headroom_v1_admission_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2610,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[22]
+	mi := &file_headroom_v1_admission_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2623,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{22}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Gap) GetKind() GapKind {
@@ -2529,7 +2676,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[23]
+	mi := &file_headroom_v1_admission_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2541,7 +2688,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[23]
+	mi := &file_headroom_v1_admission_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2554,7 +2701,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{23}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Event) GetKind() Kind {
@@ -2622,7 +2769,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[24]
+	mi := &file_headroom_v1_admission_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2634,7 +2781,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[24]
+	mi := &file_headroom_v1_admission_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2647,7 +2794,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{24}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BatchRequest) GetOperations() []*Operation {
@@ -2683,7 +2830,7 @@ type BatchResponse struct {
 
 func (x *BatchResponse) Reset() {
 	*x = BatchResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[25]
+	mi := &file_headroom_v1_admission_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +2842,7 @@ func (x *BatchResponse) String() string {
 func (*BatchResponse) ProtoMessage() {}
 
 func (x *BatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[25]
+	mi := &file_headroom_v1_admission_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +2855,7 @@ func (x *BatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
 func (*BatchResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{25}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BatchResponse) GetResults() []*Result {
@@ -2736,6 +2883,7 @@ type Operation struct {
 	//	*Operation_Modify
 	//	*Operation_Get
 	//	*Operation_Ensure
+	//	*Operation_Hint
 	Call          isOperation_Call `protobuf_oneof:"call"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2743,7 +2891,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[26]
+	mi := &file_headroom_v1_admission_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2755,7 +2903,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[26]
+	mi := &file_headroom_v1_admission_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2768,7 +2916,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{26}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Operation) GetCall() isOperation_Call {
@@ -2832,6 +2980,15 @@ func (x *Operation) GetEnsure() *EnsureRequest {
 	return nil
 }
 
+func (x *Operation) GetHint() *HintRequest {
+	if x != nil {
+		if x, ok := x.Call.(*Operation_Hint); ok {
+			return x.Hint
+		}
+	}
+	return nil
+}
+
 type isOperation_Call interface {
 	isOperation_Call()
 }
@@ -2860,6 +3017,11 @@ type Operation_Ensure struct {
 	Ensure *EnsureRequest `protobuf:"bytes,6,opt,name=ensure,proto3,oneof"`
 }
 
+type Operation_Hint struct {
+	// Not in an atomic batch.
+	Hint *HintRequest `protobuf:"bytes,7,opt,name=hint,proto3,oneof"`
+}
+
 func (*Operation_Reserve) isOperation_Call() {}
 
 func (*Operation_Release) isOperation_Call() {}
@@ -2872,6 +3034,8 @@ func (*Operation_Get) isOperation_Call() {}
 
 func (*Operation_Ensure) isOperation_Call() {}
 
+func (*Operation_Hint) isOperation_Call() {}
+
 // Result is the answer to one Operation.
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2882,6 +3046,7 @@ type Result struct {
 	//	*Result_Released
 	//	*Result_Reservation
 	//	*Result_Error
+	//	*Result_Hinted
 	Result isResult_Result `protobuf_oneof:"result"`
 	// For modify, as in ModifyResponse. For ensure, as in EnsureResponse, and the result above is then unset.
 	Outdated *bool `protobuf:"varint,6,opt,name=outdated,proto3,oneof" json:"outdated,omitempty"`
@@ -2896,7 +3061,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[27]
+	mi := &file_headroom_v1_admission_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3073,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[27]
+	mi := &file_headroom_v1_admission_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3086,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{27}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Result) GetResult() isResult_Result {
@@ -2971,6 +3136,15 @@ func (x *Result) GetError() *Error {
 	if x != nil {
 		if x, ok := x.Result.(*Result_Error); ok {
 			return x.Error
+		}
+	}
+	return nil
+}
+
+func (x *Result) GetHinted() *HintResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Result_Hinted); ok {
+			return x.Hinted
 		}
 	}
 	return nil
@@ -3032,6 +3206,11 @@ type Result_Error struct {
 	Error *Error `protobuf:"bytes,5,opt,name=error,proto3,oneof"`
 }
 
+type Result_Hinted struct {
+	// For hint.
+	Hinted *HintResponse `protobuf:"bytes,10,opt,name=hinted,proto3,oneof"`
+}
+
 func (*Result_Admitted) isResult_Result() {}
 
 func (*Result_Rejected) isResult_Result() {}
@@ -3041,6 +3220,8 @@ func (*Result_Released) isResult_Result() {}
 func (*Result_Reservation) isResult_Result() {}
 
 func (*Result_Error) isResult_Result() {}
+
+func (*Result_Hinted) isResult_Result() {}
 
 // Error is the failure of one Operation.
 type Error struct {
@@ -3057,7 +3238,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[28]
+	mi := &file_headroom_v1_admission_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3250,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[28]
+	mi := &file_headroom_v1_admission_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3263,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{28}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Error) GetCode() uint32 {
@@ -3132,7 +3313,7 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\n" +
 	"_links_keyB\x0e\n" +
 	"\f_incarnationB\a\n" +
-	"\x05_edge\"\xdc\x02\n" +
+	"\x05_edge\"\x8a\x03\n" +
 	"\tRejection\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.headroom.v1.ReasonR\x06reason\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12:\n" +
@@ -3141,9 +3322,11 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x05class\x18\x04 \x01(\tR\x05class\x12-\n" +
 	"\x05limit\x18\x05 \x01(\x0e2\x12.headroom.v1.LimitH\x00R\x05limit\x88\x01\x01\x127\n" +
 	"\tedge_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\bedgeTime\x122\n" +
-	"\x13earlier_may_be_live\x18\a \x01(\bH\x01R\x10earlierMayBeLive\x88\x01\x01B\b\n" +
+	"\x13earlier_may_be_live\x18\a \x01(\bH\x01R\x10earlierMayBeLive\x88\x01\x01\x12\x1f\n" +
+	"\badvisory\x18\b \x01(\bH\x02R\badvisory\x88\x01\x01B\b\n" +
 	"\x06_limitB\x16\n" +
-	"\x14_earlier_may_be_live\"\\\n" +
+	"\x14_earlier_may_be_liveB\v\n" +
+	"\t_advisory\"\\\n" +
 	"\x06Option\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05links\x18\x02 \x03(\tR\x05links\x12\x12\n" +
@@ -3240,7 +3423,17 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejected\x12\x1f\n" +
 	"\boutdated\x18\x03 \x01(\bH\x01R\boutdated\x88\x01\x01B\b\n" +
 	"\x06resultB\v\n" +
-	"\t_outdated\"4\n" +
+	"\t_outdated\"\xb5\x01\n" +
+	"\vHintRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
+	"\x05links\x18\x03 \x03(\tR\x05links\x12\x12\n" +
+	"\x04kbps\x18\x04 \x01(\rR\x04kbps\x12\x14\n" +
+	"\x05class\x18\x06 \x01(\tR\x05class\x12\x14\n" +
+	"\x05group\x18\a \x01(\tR\x05group\x12\x14\n" +
+	"\x05owner\x18\t \x01(\tR\x05owner\x12\x16\n" +
+	"\x06tenant\x18\x0e \x01(\tR\x06tenant\"\x0e\n" +
+	"\fHintResponse\"4\n" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
@@ -3332,21 +3525,24 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\rBatchResponse\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.headroom.v1.ResultR\aresults\x12\x15\n" +
 	"\x03tag\x18\x02 \x01(\rH\x00R\x03tag\x88\x01\x01B\x06\n" +
-	"\x04_tag\"\xd4\x02\n" +
+	"\x04_tag\"\x84\x03\n" +
 	"\tOperation\x127\n" +
 	"\areserve\x18\x01 \x01(\v2\x1b.headroom.v1.ReserveRequestH\x00R\areserve\x127\n" +
 	"\arelease\x18\x02 \x01(\v2\x1b.headroom.v1.ReleaseRequestH\x00R\arelease\x124\n" +
 	"\x06extend\x18\x03 \x01(\v2\x1a.headroom.v1.ExtendRequestH\x00R\x06extend\x124\n" +
 	"\x06modify\x18\x04 \x01(\v2\x1a.headroom.v1.ModifyRequestH\x00R\x06modify\x12+\n" +
 	"\x03get\x18\x05 \x01(\v2\x17.headroom.v1.GetRequestH\x00R\x03get\x124\n" +
-	"\x06ensure\x18\x06 \x01(\v2\x1a.headroom.v1.EnsureRequestH\x00R\x06ensureB\x06\n" +
-	"\x04call\"\xf2\x03\n" +
+	"\x06ensure\x18\x06 \x01(\v2\x1a.headroom.v1.EnsureRequestH\x00R\x06ensure\x12.\n" +
+	"\x04hint\x18\a \x01(\v2\x18.headroom.v1.HintRequestH\x00R\x04hintB\x06\n" +
+	"\x04call\"\xa7\x04\n" +
 	"\x06Result\x126\n" +
 	"\badmitted\x18\x01 \x01(\v2\x18.headroom.v1.ReservationH\x00R\badmitted\x124\n" +
 	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejected\x12:\n" +
 	"\breleased\x18\x03 \x01(\v2\x1c.headroom.v1.ReleaseResponseH\x00R\breleased\x12<\n" +
 	"\vreservation\x18\x04 \x01(\v2\x18.headroom.v1.ReservationH\x00R\vreservation\x12*\n" +
-	"\x05error\x18\x05 \x01(\v2\x12.headroom.v1.ErrorH\x00R\x05error\x12\x1f\n" +
+	"\x05error\x18\x05 \x01(\v2\x12.headroom.v1.ErrorH\x00R\x05error\x123\n" +
+	"\x06hinted\x18\n" +
+	" \x01(\v2\x19.headroom.v1.HintResponseH\x00R\x06hinted\x12\x1f\n" +
 	"\boutdated\x18\x06 \x01(\bH\x01R\boutdated\x88\x01\x01\x128\n" +
 	"\n" +
 	"expires_in\x18\a \x01(\v2\x19.google.protobuf.DurationR\texpiresIn\x124\n" +
@@ -3389,13 +3585,14 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\rKIND_STRANDED\x10\x04\x12\x11\n" +
 	"\rKIND_RELEASED\x10\x05\x12\x10\n" +
 	"\fKIND_EXPIRED\x10\x06\x12\x10\n" +
-	"\fKIND_DROPPED\x10\a2\xe4\x06\n" +
+	"\fKIND_DROPPED\x10\a2\xa1\a\n" +
 	"\x10AdmissionService\x12A\n" +
 	"\x06Ensure\x12\x1a.headroom.v1.EnsureRequest\x1a\x1b.headroom.v1.EnsureResponse\x12D\n" +
 	"\aReserve\x12\x1b.headroom.v1.ReserveRequest\x1a\x1c.headroom.v1.ReserveResponse\x12D\n" +
 	"\aRelease\x12\x1b.headroom.v1.ReleaseRequest\x1a\x1c.headroom.v1.ReleaseResponse\x12A\n" +
 	"\x06Extend\x12\x1a.headroom.v1.ExtendRequest\x1a\x1b.headroom.v1.ExtendResponse\x12A\n" +
-	"\x06Modify\x12\x1a.headroom.v1.ModifyRequest\x1a\x1b.headroom.v1.ModifyResponse\x128\n" +
+	"\x06Modify\x12\x1a.headroom.v1.ModifyRequest\x1a\x1b.headroom.v1.ModifyResponse\x12;\n" +
+	"\x04Hint\x12\x18.headroom.v1.HintRequest\x1a\x19.headroom.v1.HintResponse\x128\n" +
 	"\x03Get\x12\x17.headroom.v1.GetRequest\x1a\x18.headroom.v1.GetResponse\x12;\n" +
 	"\x04List\x12\x18.headroom.v1.ListRequest\x1a\x19.headroom.v1.ListResponse\x12>\n" +
 	"\x05Batch\x12\x19.headroom.v1.BatchRequest\x1a\x1a.headroom.v1.BatchResponse\x12H\n" +
@@ -3418,7 +3615,7 @@ func file_headroom_v1_admission_proto_rawDescGZIP() []byte {
 }
 
 var file_headroom_v1_admission_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_headroom_v1_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_headroom_v1_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_headroom_v1_admission_proto_goTypes = []any{
 	(Reason)(0),                    // 0: headroom.v1.Reason
 	(Limit)(0),                     // 1: headroom.v1.Limit
@@ -3437,111 +3634,117 @@ var file_headroom_v1_admission_proto_goTypes = []any{
 	(*ExtendResponse)(nil),         // 14: headroom.v1.ExtendResponse
 	(*ModifyRequest)(nil),          // 15: headroom.v1.ModifyRequest
 	(*ModifyResponse)(nil),         // 16: headroom.v1.ModifyResponse
-	(*GetRequest)(nil),             // 17: headroom.v1.GetRequest
-	(*GetResponse)(nil),            // 18: headroom.v1.GetResponse
-	(*ListRequest)(nil),            // 19: headroom.v1.ListRequest
-	(*ListResponse)(nil),           // 20: headroom.v1.ListResponse
-	(*ListRejectionsRequest)(nil),  // 21: headroom.v1.ListRejectionsRequest
-	(*ListRejectionsResponse)(nil), // 22: headroom.v1.ListRejectionsResponse
-	(*RecentRejection)(nil),        // 23: headroom.v1.RecentRejection
-	(*ListEventsRequest)(nil),      // 24: headroom.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),     // 25: headroom.v1.ListEventsResponse
-	(*Gap)(nil),                    // 26: headroom.v1.Gap
-	(*Event)(nil),                  // 27: headroom.v1.Event
-	(*BatchRequest)(nil),           // 28: headroom.v1.BatchRequest
-	(*BatchResponse)(nil),          // 29: headroom.v1.BatchResponse
-	(*Operation)(nil),              // 30: headroom.v1.Operation
-	(*Result)(nil),                 // 31: headroom.v1.Result
-	(*Error)(nil),                  // 32: headroom.v1.Error
-	(*timestamppb.Timestamp)(nil),  // 33: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 34: google.protobuf.Duration
+	(*HintRequest)(nil),            // 17: headroom.v1.HintRequest
+	(*HintResponse)(nil),           // 18: headroom.v1.HintResponse
+	(*GetRequest)(nil),             // 19: headroom.v1.GetRequest
+	(*GetResponse)(nil),            // 20: headroom.v1.GetResponse
+	(*ListRequest)(nil),            // 21: headroom.v1.ListRequest
+	(*ListResponse)(nil),           // 22: headroom.v1.ListResponse
+	(*ListRejectionsRequest)(nil),  // 23: headroom.v1.ListRejectionsRequest
+	(*ListRejectionsResponse)(nil), // 24: headroom.v1.ListRejectionsResponse
+	(*RecentRejection)(nil),        // 25: headroom.v1.RecentRejection
+	(*ListEventsRequest)(nil),      // 26: headroom.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),     // 27: headroom.v1.ListEventsResponse
+	(*Gap)(nil),                    // 28: headroom.v1.Gap
+	(*Event)(nil),                  // 29: headroom.v1.Event
+	(*BatchRequest)(nil),           // 30: headroom.v1.BatchRequest
+	(*BatchResponse)(nil),          // 31: headroom.v1.BatchResponse
+	(*Operation)(nil),              // 32: headroom.v1.Operation
+	(*Result)(nil),                 // 33: headroom.v1.Result
+	(*Error)(nil),                  // 34: headroom.v1.Error
+	(*timestamppb.Timestamp)(nil),  // 35: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 36: google.protobuf.Duration
 }
 var file_headroom_v1_admission_proto_depIdxs = []int32{
-	33, // 0: headroom.v1.Reservation.expires_at:type_name -> google.protobuf.Timestamp
+	35, // 0: headroom.v1.Reservation.expires_at:type_name -> google.protobuf.Timestamp
 	0,  // 1: headroom.v1.Rejection.reason:type_name -> headroom.v1.Reason
-	34, // 2: headroom.v1.Rejection.retry_after:type_name -> google.protobuf.Duration
+	36, // 2: headroom.v1.Rejection.retry_after:type_name -> google.protobuf.Duration
 	1,  // 3: headroom.v1.Rejection.limit:type_name -> headroom.v1.Limit
-	33, // 4: headroom.v1.Rejection.edge_time:type_name -> google.protobuf.Timestamp
-	34, // 5: headroom.v1.ReserveRequest.ttl:type_name -> google.protobuf.Duration
+	35, // 4: headroom.v1.Rejection.edge_time:type_name -> google.protobuf.Timestamp
+	36, // 5: headroom.v1.ReserveRequest.ttl:type_name -> google.protobuf.Duration
 	6,  // 6: headroom.v1.ReserveRequest.options:type_name -> headroom.v1.Option
-	34, // 7: headroom.v1.ReserveRequest.wait:type_name -> google.protobuf.Duration
-	33, // 8: headroom.v1.ReserveRequest.made_at:type_name -> google.protobuf.Timestamp
+	36, // 7: headroom.v1.ReserveRequest.wait:type_name -> google.protobuf.Duration
+	35, // 8: headroom.v1.ReserveRequest.made_at:type_name -> google.protobuf.Timestamp
 	4,  // 9: headroom.v1.ReserveResponse.admitted:type_name -> headroom.v1.Reservation
 	5,  // 10: headroom.v1.ReserveResponse.rejected:type_name -> headroom.v1.Rejection
-	34, // 11: headroom.v1.ReserveResponse.expires_in:type_name -> google.protobuf.Duration
-	34, // 12: headroom.v1.EnsureRequest.ttl:type_name -> google.protobuf.Duration
+	36, // 11: headroom.v1.ReserveResponse.expires_in:type_name -> google.protobuf.Duration
+	36, // 12: headroom.v1.EnsureRequest.ttl:type_name -> google.protobuf.Duration
 	6,  // 13: headroom.v1.EnsureRequest.options:type_name -> headroom.v1.Option
-	34, // 14: headroom.v1.EnsureRequest.wait:type_name -> google.protobuf.Duration
+	36, // 14: headroom.v1.EnsureRequest.wait:type_name -> google.protobuf.Duration
 	4,  // 15: headroom.v1.EnsureResponse.admitted:type_name -> headroom.v1.Reservation
 	5,  // 16: headroom.v1.EnsureResponse.rejected:type_name -> headroom.v1.Rejection
-	34, // 17: headroom.v1.EnsureResponse.expires_in:type_name -> google.protobuf.Duration
+	36, // 17: headroom.v1.EnsureResponse.expires_in:type_name -> google.protobuf.Duration
 	4,  // 18: headroom.v1.EnsureResponse.standing:type_name -> headroom.v1.Reservation
-	34, // 19: headroom.v1.ExtendRequest.ttl:type_name -> google.protobuf.Duration
-	33, // 20: headroom.v1.ExtendRequest.expires_at:type_name -> google.protobuf.Timestamp
+	36, // 19: headroom.v1.ExtendRequest.ttl:type_name -> google.protobuf.Duration
+	35, // 20: headroom.v1.ExtendRequest.expires_at:type_name -> google.protobuf.Timestamp
 	4,  // 21: headroom.v1.ExtendResponse.admitted:type_name -> headroom.v1.Reservation
 	5,  // 22: headroom.v1.ExtendResponse.rejected:type_name -> headroom.v1.Rejection
 	6,  // 23: headroom.v1.ModifyRequest.options:type_name -> headroom.v1.Option
-	34, // 24: headroom.v1.ModifyRequest.wait:type_name -> google.protobuf.Duration
+	36, // 24: headroom.v1.ModifyRequest.wait:type_name -> google.protobuf.Duration
 	4,  // 25: headroom.v1.ModifyResponse.admitted:type_name -> headroom.v1.Reservation
 	5,  // 26: headroom.v1.ModifyResponse.rejected:type_name -> headroom.v1.Rejection
 	4,  // 27: headroom.v1.GetResponse.reservation:type_name -> headroom.v1.Reservation
 	4,  // 28: headroom.v1.ListResponse.reservations:type_name -> headroom.v1.Reservation
-	23, // 29: headroom.v1.ListRejectionsResponse.rejections:type_name -> headroom.v1.RecentRejection
-	33, // 30: headroom.v1.RecentRejection.at:type_name -> google.protobuf.Timestamp
+	25, // 29: headroom.v1.ListRejectionsResponse.rejections:type_name -> headroom.v1.RecentRejection
+	35, // 30: headroom.v1.RecentRejection.at:type_name -> google.protobuf.Timestamp
 	5,  // 31: headroom.v1.RecentRejection.rejected:type_name -> headroom.v1.Rejection
-	32, // 32: headroom.v1.RecentRejection.error:type_name -> headroom.v1.Error
-	27, // 33: headroom.v1.ListEventsResponse.events:type_name -> headroom.v1.Event
-	26, // 34: headroom.v1.ListEventsResponse.gaps:type_name -> headroom.v1.Gap
+	34, // 32: headroom.v1.RecentRejection.error:type_name -> headroom.v1.Error
+	29, // 33: headroom.v1.ListEventsResponse.events:type_name -> headroom.v1.Event
+	28, // 34: headroom.v1.ListEventsResponse.gaps:type_name -> headroom.v1.Gap
 	2,  // 35: headroom.v1.Gap.kind:type_name -> headroom.v1.GapKind
 	3,  // 36: headroom.v1.Event.kind:type_name -> headroom.v1.Kind
-	33, // 37: headroom.v1.Event.at:type_name -> google.protobuf.Timestamp
+	35, // 37: headroom.v1.Event.at:type_name -> google.protobuf.Timestamp
 	4,  // 38: headroom.v1.Event.reservation:type_name -> headroom.v1.Reservation
-	33, // 39: headroom.v1.Event.began_at:type_name -> google.protobuf.Timestamp
-	30, // 40: headroom.v1.BatchRequest.operations:type_name -> headroom.v1.Operation
-	31, // 41: headroom.v1.BatchResponse.results:type_name -> headroom.v1.Result
+	35, // 39: headroom.v1.Event.began_at:type_name -> google.protobuf.Timestamp
+	32, // 40: headroom.v1.BatchRequest.operations:type_name -> headroom.v1.Operation
+	33, // 41: headroom.v1.BatchResponse.results:type_name -> headroom.v1.Result
 	7,  // 42: headroom.v1.Operation.reserve:type_name -> headroom.v1.ReserveRequest
 	11, // 43: headroom.v1.Operation.release:type_name -> headroom.v1.ReleaseRequest
 	13, // 44: headroom.v1.Operation.extend:type_name -> headroom.v1.ExtendRequest
 	15, // 45: headroom.v1.Operation.modify:type_name -> headroom.v1.ModifyRequest
-	17, // 46: headroom.v1.Operation.get:type_name -> headroom.v1.GetRequest
+	19, // 46: headroom.v1.Operation.get:type_name -> headroom.v1.GetRequest
 	9,  // 47: headroom.v1.Operation.ensure:type_name -> headroom.v1.EnsureRequest
-	4,  // 48: headroom.v1.Result.admitted:type_name -> headroom.v1.Reservation
-	5,  // 49: headroom.v1.Result.rejected:type_name -> headroom.v1.Rejection
-	12, // 50: headroom.v1.Result.released:type_name -> headroom.v1.ReleaseResponse
-	4,  // 51: headroom.v1.Result.reservation:type_name -> headroom.v1.Reservation
-	32, // 52: headroom.v1.Result.error:type_name -> headroom.v1.Error
-	34, // 53: headroom.v1.Result.expires_in:type_name -> google.protobuf.Duration
-	4,  // 54: headroom.v1.Result.standing:type_name -> headroom.v1.Reservation
-	4,  // 55: headroom.v1.Error.overdue:type_name -> headroom.v1.Reservation
-	9,  // 56: headroom.v1.AdmissionService.Ensure:input_type -> headroom.v1.EnsureRequest
-	7,  // 57: headroom.v1.AdmissionService.Reserve:input_type -> headroom.v1.ReserveRequest
-	11, // 58: headroom.v1.AdmissionService.Release:input_type -> headroom.v1.ReleaseRequest
-	13, // 59: headroom.v1.AdmissionService.Extend:input_type -> headroom.v1.ExtendRequest
-	15, // 60: headroom.v1.AdmissionService.Modify:input_type -> headroom.v1.ModifyRequest
-	17, // 61: headroom.v1.AdmissionService.Get:input_type -> headroom.v1.GetRequest
-	19, // 62: headroom.v1.AdmissionService.List:input_type -> headroom.v1.ListRequest
-	28, // 63: headroom.v1.AdmissionService.Batch:input_type -> headroom.v1.BatchRequest
-	28, // 64: headroom.v1.AdmissionService.BatchStream:input_type -> headroom.v1.BatchRequest
-	24, // 65: headroom.v1.AdmissionService.ListEvents:input_type -> headroom.v1.ListEventsRequest
-	24, // 66: headroom.v1.AdmissionService.WatchEvents:input_type -> headroom.v1.ListEventsRequest
-	21, // 67: headroom.v1.AdmissionService.ListRejections:input_type -> headroom.v1.ListRejectionsRequest
-	10, // 68: headroom.v1.AdmissionService.Ensure:output_type -> headroom.v1.EnsureResponse
-	8,  // 69: headroom.v1.AdmissionService.Reserve:output_type -> headroom.v1.ReserveResponse
-	12, // 70: headroom.v1.AdmissionService.Release:output_type -> headroom.v1.ReleaseResponse
-	14, // 71: headroom.v1.AdmissionService.Extend:output_type -> headroom.v1.ExtendResponse
-	16, // 72: headroom.v1.AdmissionService.Modify:output_type -> headroom.v1.ModifyResponse
-	18, // 73: headroom.v1.AdmissionService.Get:output_type -> headroom.v1.GetResponse
-	20, // 74: headroom.v1.AdmissionService.List:output_type -> headroom.v1.ListResponse
-	29, // 75: headroom.v1.AdmissionService.Batch:output_type -> headroom.v1.BatchResponse
-	29, // 76: headroom.v1.AdmissionService.BatchStream:output_type -> headroom.v1.BatchResponse
-	25, // 77: headroom.v1.AdmissionService.ListEvents:output_type -> headroom.v1.ListEventsResponse
-	25, // 78: headroom.v1.AdmissionService.WatchEvents:output_type -> headroom.v1.ListEventsResponse
-	22, // 79: headroom.v1.AdmissionService.ListRejections:output_type -> headroom.v1.ListRejectionsResponse
-	68, // [68:80] is the sub-list for method output_type
-	56, // [56:68] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	17, // 48: headroom.v1.Operation.hint:type_name -> headroom.v1.HintRequest
+	4,  // 49: headroom.v1.Result.admitted:type_name -> headroom.v1.Reservation
+	5,  // 50: headroom.v1.Result.rejected:type_name -> headroom.v1.Rejection
+	12, // 51: headroom.v1.Result.released:type_name -> headroom.v1.ReleaseResponse
+	4,  // 52: headroom.v1.Result.reservation:type_name -> headroom.v1.Reservation
+	34, // 53: headroom.v1.Result.error:type_name -> headroom.v1.Error
+	18, // 54: headroom.v1.Result.hinted:type_name -> headroom.v1.HintResponse
+	36, // 55: headroom.v1.Result.expires_in:type_name -> google.protobuf.Duration
+	4,  // 56: headroom.v1.Result.standing:type_name -> headroom.v1.Reservation
+	4,  // 57: headroom.v1.Error.overdue:type_name -> headroom.v1.Reservation
+	9,  // 58: headroom.v1.AdmissionService.Ensure:input_type -> headroom.v1.EnsureRequest
+	7,  // 59: headroom.v1.AdmissionService.Reserve:input_type -> headroom.v1.ReserveRequest
+	11, // 60: headroom.v1.AdmissionService.Release:input_type -> headroom.v1.ReleaseRequest
+	13, // 61: headroom.v1.AdmissionService.Extend:input_type -> headroom.v1.ExtendRequest
+	15, // 62: headroom.v1.AdmissionService.Modify:input_type -> headroom.v1.ModifyRequest
+	17, // 63: headroom.v1.AdmissionService.Hint:input_type -> headroom.v1.HintRequest
+	19, // 64: headroom.v1.AdmissionService.Get:input_type -> headroom.v1.GetRequest
+	21, // 65: headroom.v1.AdmissionService.List:input_type -> headroom.v1.ListRequest
+	30, // 66: headroom.v1.AdmissionService.Batch:input_type -> headroom.v1.BatchRequest
+	30, // 67: headroom.v1.AdmissionService.BatchStream:input_type -> headroom.v1.BatchRequest
+	26, // 68: headroom.v1.AdmissionService.ListEvents:input_type -> headroom.v1.ListEventsRequest
+	26, // 69: headroom.v1.AdmissionService.WatchEvents:input_type -> headroom.v1.ListEventsRequest
+	23, // 70: headroom.v1.AdmissionService.ListRejections:input_type -> headroom.v1.ListRejectionsRequest
+	10, // 71: headroom.v1.AdmissionService.Ensure:output_type -> headroom.v1.EnsureResponse
+	8,  // 72: headroom.v1.AdmissionService.Reserve:output_type -> headroom.v1.ReserveResponse
+	12, // 73: headroom.v1.AdmissionService.Release:output_type -> headroom.v1.ReleaseResponse
+	14, // 74: headroom.v1.AdmissionService.Extend:output_type -> headroom.v1.ExtendResponse
+	16, // 75: headroom.v1.AdmissionService.Modify:output_type -> headroom.v1.ModifyResponse
+	18, // 76: headroom.v1.AdmissionService.Hint:output_type -> headroom.v1.HintResponse
+	20, // 77: headroom.v1.AdmissionService.Get:output_type -> headroom.v1.GetResponse
+	22, // 78: headroom.v1.AdmissionService.List:output_type -> headroom.v1.ListResponse
+	31, // 79: headroom.v1.AdmissionService.Batch:output_type -> headroom.v1.BatchResponse
+	31, // 80: headroom.v1.AdmissionService.BatchStream:output_type -> headroom.v1.BatchResponse
+	27, // 81: headroom.v1.AdmissionService.ListEvents:output_type -> headroom.v1.ListEventsResponse
+	27, // 82: headroom.v1.AdmissionService.WatchEvents:output_type -> headroom.v1.ListEventsResponse
+	24, // 83: headroom.v1.AdmissionService.ListRejections:output_type -> headroom.v1.ListRejectionsResponse
+	71, // [71:84] is the sub-list for method output_type
+	58, // [58:71] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_admission_proto_init() }
@@ -3572,32 +3775,34 @@ func file_headroom_v1_admission_proto_init() {
 		(*ModifyResponse_Admitted)(nil),
 		(*ModifyResponse_Rejected)(nil),
 	}
-	file_headroom_v1_admission_proto_msgTypes[15].OneofWrappers = []any{}
-	file_headroom_v1_admission_proto_msgTypes[16].OneofWrappers = []any{}
 	file_headroom_v1_admission_proto_msgTypes[17].OneofWrappers = []any{}
 	file_headroom_v1_admission_proto_msgTypes[18].OneofWrappers = []any{}
-	file_headroom_v1_admission_proto_msgTypes[19].OneofWrappers = []any{
+	file_headroom_v1_admission_proto_msgTypes[19].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[20].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[21].OneofWrappers = []any{
 		(*RecentRejection_Rejected)(nil),
 		(*RecentRejection_Error)(nil),
 	}
-	file_headroom_v1_admission_proto_msgTypes[20].OneofWrappers = []any{}
-	file_headroom_v1_admission_proto_msgTypes[21].OneofWrappers = []any{}
-	file_headroom_v1_admission_proto_msgTypes[24].OneofWrappers = []any{}
-	file_headroom_v1_admission_proto_msgTypes[25].OneofWrappers = []any{}
-	file_headroom_v1_admission_proto_msgTypes[26].OneofWrappers = []any{
+	file_headroom_v1_admission_proto_msgTypes[22].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[23].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[26].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[27].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[28].OneofWrappers = []any{
 		(*Operation_Reserve)(nil),
 		(*Operation_Release)(nil),
 		(*Operation_Extend)(nil),
 		(*Operation_Modify)(nil),
 		(*Operation_Get)(nil),
 		(*Operation_Ensure)(nil),
+		(*Operation_Hint)(nil),
 	}
-	file_headroom_v1_admission_proto_msgTypes[27].OneofWrappers = []any{
+	file_headroom_v1_admission_proto_msgTypes[29].OneofWrappers = []any{
 		(*Result_Admitted)(nil),
 		(*Result_Rejected)(nil),
 		(*Result_Released)(nil),
 		(*Result_Reservation)(nil),
 		(*Result_Error)(nil),
+		(*Result_Hinted)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3605,7 +3810,7 @@ func file_headroom_v1_admission_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_admission_proto_rawDesc), len(file_headroom_v1_admission_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const (
 	AdmissionService_Release_FullMethodName        = "/headroom.v1.AdmissionService/Release"
 	AdmissionService_Extend_FullMethodName         = "/headroom.v1.AdmissionService/Extend"
 	AdmissionService_Modify_FullMethodName         = "/headroom.v1.AdmissionService/Modify"
+	AdmissionService_Hint_FullMethodName           = "/headroom.v1.AdmissionService/Hint"
 	AdmissionService_Get_FullMethodName            = "/headroom.v1.AdmissionService/Get"
 	AdmissionService_List_FullMethodName           = "/headroom.v1.AdmissionService/List"
 	AdmissionService_Batch_FullMethodName          = "/headroom.v1.AdmissionService/Batch"
@@ -94,6 +95,10 @@ type AdmissionServiceClient interface {
 	// Modify changes a live reservation's rate, route or group in one step, and keeps its expiry.
 	// If it is rejected, the old reservation stands.
 	Modify(ctx context.Context, in *ModifyRequest, opts ...grpc.CallOption) (*ModifyResponse, error)
+	// Hint says that a Reserve or an Ensure of this id is likely soon, so the edge fetches the quota. It is answered
+	// at once, reserves nothing, and lasts one second or until that request. A hint that can do no good, or that
+	// is one too many, gets the same answer. A later hint for the id replaces it.
+	Hint(ctx context.Context, in *HintRequest, opts ...grpc.CallOption) (*HintResponse, error)
 	// Get reads a live reservation.
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	// List reads this edge's live reservations a page at a time, in no set order. One that is
@@ -166,6 +171,16 @@ func (c *admissionServiceClient) Modify(ctx context.Context, in *ModifyRequest, 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ModifyResponse)
 	err := c.cc.Invoke(ctx, AdmissionService_Modify_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *admissionServiceClient) Hint(ctx context.Context, in *HintRequest, opts ...grpc.CallOption) (*HintResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HintResponse)
+	err := c.cc.Invoke(ctx, AdmissionService_Hint_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -315,6 +330,10 @@ type AdmissionServiceServer interface {
 	// Modify changes a live reservation's rate, route or group in one step, and keeps its expiry.
 	// If it is rejected, the old reservation stands.
 	Modify(context.Context, *ModifyRequest) (*ModifyResponse, error)
+	// Hint says that a Reserve or an Ensure of this id is likely soon, so the edge fetches the quota. It is answered
+	// at once, reserves nothing, and lasts one second or until that request. A hint that can do no good, or that
+	// is one too many, gets the same answer. A later hint for the id replaces it.
+	Hint(context.Context, *HintRequest) (*HintResponse, error)
 	// Get reads a live reservation.
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	// List reads this edge's live reservations a page at a time, in no set order. One that is
@@ -357,6 +376,9 @@ func (UnimplementedAdmissionServiceServer) Extend(context.Context, *ExtendReques
 }
 func (UnimplementedAdmissionServiceServer) Modify(context.Context, *ModifyRequest) (*ModifyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Modify not implemented")
+}
+func (UnimplementedAdmissionServiceServer) Hint(context.Context, *HintRequest) (*HintResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Hint not implemented")
 }
 func (UnimplementedAdmissionServiceServer) Get(context.Context, *GetRequest) (*GetResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Get not implemented")
@@ -486,6 +508,24 @@ func _AdmissionService_Modify_Handler(srv interface{}, ctx context.Context, dec 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdmissionServiceServer).Modify(ctx, req.(*ModifyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdmissionService_Hint_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HintRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdmissionServiceServer).Hint(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdmissionService_Hint_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdmissionServiceServer).Hint(ctx, req.(*HintRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -624,6 +664,10 @@ var AdmissionService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Modify",
 			Handler:    _AdmissionService_Modify_Handler,
+		},
+		{
+			MethodName: "Hint",
+			Handler:    _AdmissionService_Hint_Handler,
 		},
 		{
 			MethodName: "Get",

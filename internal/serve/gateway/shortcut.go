@@ -31,7 +31,8 @@ type shortcutKey struct{}
 func hasShortcut(path string) bool {
 	switch path {
 	case v1.AdmissionService_Reserve_FullMethodName, v1.AdmissionService_Release_FullMethodName, v1.AdmissionService_Extend_FullMethodName,
-		v1.AdmissionService_Ensure_FullMethodName, v1.AdmissionService_Modify_FullMethodName, v1.AdmissionService_Get_FullMethodName, v1.AdmissionService_Batch_FullMethodName:
+		v1.AdmissionService_Ensure_FullMethodName, v1.AdmissionService_Modify_FullMethodName, v1.AdmissionService_Get_FullMethodName, v1.AdmissionService_Batch_FullMethodName,
+		v1.AdmissionService_Hint_FullMethodName:
 		return true
 	}
 	return false

@@ -22,6 +22,8 @@ func (w *plainWriter) message(m any) {
 		w.extendResponse(m)
 	case *headroomv1.ModifyResponse:
 		w.modifyResponse(m)
+	case *headroomv1.HintResponse:
+		w.hintResponse(m)
 	case *headroomv1.GetResponse:
 		w.getResponse(m)
 	case *headroomv1.ListResponse:
@@ -146,6 +148,10 @@ func (w *plainWriter) rejection(m *headroomv1.Rejection) {
 		w.raw(`"earlierMayBeLive":`)
 		w.bool(m.GetEarlierMayBeLive())
 	}
+	if m != nil && m.Advisory != nil {
+		w.raw(`"advisory":`)
+		w.bool(m.GetAdvisory())
+	}
 	w.end('}')
 }
 
@@ -198,6 +204,11 @@ func (w *plainWriter) modifyResponse(m *headroomv1.ModifyResponse) {
 		w.raw(`"outdated":`)
 		w.bool(m.GetOutdated())
 	}
+	w.end('}')
+}
+
+func (w *plainWriter) hintResponse(m *headroomv1.HintResponse) {
+	w.raw(`{`)
 	w.end('}')
 }
 
@@ -270,6 +281,10 @@ func (w *plainWriter) result(m *headroomv1.Result) {
 	if _, set := m.GetResult().(*headroomv1.Result_Error); set {
 		w.raw(`"error":`)
 		w.error(m.GetError())
+	}
+	if _, set := m.GetResult().(*headroomv1.Result_Hinted); set {
+		w.raw(`"hinted":`)
+		w.hintResponse(m.GetHinted())
 	}
 	if m != nil && m.Outdated != nil {
 		w.raw(`"outdated":`)
@@ -434,6 +449,8 @@ func (r *plainReader) message(m any) {
 		r.extendRequest(m)
 	case *headroomv1.ModifyRequest:
 		r.modifyRequest(m)
+	case *headroomv1.HintRequest:
+		r.hintRequest(m)
 	case *headroomv1.GetRequest:
 		r.getRequest(m)
 	case *headroomv1.ListRequest:
@@ -700,6 +717,44 @@ func (r *plainReader) modifyRequest(m *headroomv1.ModifyRequest) *headroomv1.Mod
 	return m
 }
 
+func (r *plainReader) hintRequest(m *headroomv1.HintRequest) *headroomv1.HintRequest {
+	m.Reset()
+	var seen fieldSet
+	for more := r.open('{', '}'); more; more = r.next('}') {
+		switch string(r.key()) {
+		case "id":
+			r.once(&seen, 1<<0)
+			m.Id = r.string()
+		case "path":
+			r.once(&seen, 1<<1)
+			m.Path = r.string()
+		case "links":
+			r.once(&seen, 1<<2)
+			for more := r.open('[', ']'); more; more = r.next(']') {
+				m.Links = append(m.Links, r.string())
+			}
+		case "kbps":
+			r.once(&seen, 1<<3)
+			m.Kbps = r.uint32()
+		case "class":
+			r.once(&seen, 1<<4)
+			m.Class = r.string()
+		case "group":
+			r.once(&seen, 1<<5)
+			m.Group = r.string()
+		case "owner":
+			r.once(&seen, 1<<6)
+			m.Owner = r.string()
+		case "tenant":
+			r.once(&seen, 1<<7)
+			m.Tenant = r.string()
+		default:
+			r.decline()
+		}
+	}
+	return m
+}
+
 func (r *plainReader) getRequest(m *headroomv1.GetRequest) *headroomv1.GetRequest {
 	m.Reset()
 	var seen fieldSet
@@ -794,6 +849,9 @@ func (r *plainReader) operation(m *headroomv1.Operation) *headroomv1.Operation {
 		case "ensure":
 			r.once(&seen, 1<<0)
 			m.Call = &headroomv1.Operation_Ensure{Ensure: r.ensureRequest(new(headroomv1.EnsureRequest))}
+		case "hint":
+			r.once(&seen, 1<<0)
+			m.Call = &headroomv1.Operation_Hint{Hint: r.hintRequest(new(headroomv1.HintRequest))}
 		default:
 			r.decline()
 		}

@@ -12,7 +12,7 @@ import (
 var opNames = [...]string{
 	0: "unknown", call.Reserve: "reserve", call.Release: "release", call.Extend: "extend",
 	call.Modify: "modify", call.Get: "get", call.List: "list",
-	call.ListEvents: "list_events", call.Ensure: "ensure",
+	call.ListEvents: "list_events", call.Ensure: "ensure", call.Hint: "hint",
 }
 
 var outcomeNames = [call.Outcomes]string{

@@ -40,6 +40,7 @@ func (a *admission) register(s *rpc.Server, r routes) {
 	serveOperation(a, s, r, v1.AdmissionService_Release_FullMethodName, releaseRequest, releaseResponse)
 	serveOperation(a, s, r, v1.AdmissionService_Extend_FullMethodName, extendRequest, extendResponse)
 	serveOperation(a, s, r, v1.AdmissionService_Modify_FullMethodName, modifyRequest, modifyResponse)
+	serveOperation(a, s, r, v1.AdmissionService_Hint_FullMethodName, hintRequest, hintResponse)
 	serveOperation(a, s, r, v1.AdmissionService_Get_FullMethodName, getRequest, getResponse)
 	servePages(a, s, r, v1.AdmissionService_List_FullMethodName, listRequest, listResponse)
 	servePages(a, s, r, v1.AdmissionService_ListEvents_FullMethodName, listEventsRequest, listEventsResponse)

@@ -204,6 +204,8 @@ func (b *batch) result(op call.Op, a *call.Answer) *v1.Result {
 		return unadmitted(a)
 	case op == call.Release:
 		return released
+	case op == call.Hint:
+		return hinted
 	case op == call.Get:
 		return &v1.Result{Result: &v1.Result_Reservation{Reservation: reservation(&a.Reservation, a.Plan)}, ExpiresIn: durationpb.New(a.Left)}
 	}

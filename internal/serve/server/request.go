@@ -202,9 +202,11 @@ func operationRequest(r *call.Request, op *v1.Operation) flaw {
 		return extendRequest(r, m.Extend)
 	case *v1.Operation_Modify:
 		return modifyRequest(r, m.Modify)
+	case *v1.Operation_Hint:
+		return hintRequest(r, m.Hint)
 	case *v1.Operation_Get:
 		return getRequest(r, m.Get)
 	}
 	r.AllTenants = true
-	return "an operation needs one of reserve, ensure, release, extend, modify and get"
+	return "an operation needs one of reserve, ensure, release, extend, modify, hint and get"
 }
