@@ -4,6 +4,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -55,6 +56,9 @@ type Options struct {
 	Subscriber netip.Addr
 	// Tenant has a token that sees all tenants read only this one, and an admin token act for it. It may be "default".
 	Tenant string
+	// Standby is the address of the other half of the edge's pair. A client learns that from the edge,
+	// so it needs this only to begin while the first address is dead. A Fleet does not use it.
+	Standby string
 }
 
 // line carries a client's calls.
@@ -63,18 +67,19 @@ type line interface {
 	Close() error
 }
 
-// Client is a connection to one edge. It is safe for concurrent use, and reconnects by itself.
+// Client is a connection to one edge. It is safe for concurrent use, reconnects by itself, and follows the leader of an edge with a standby.
 // Calls of Reserve, Extend and Release that are made at the same time share batches, and each keeps its own outcome.
 type Client struct {
-	// Admission, Status and Directory make single attempts.
+	// Admission, Status and Directory make single attempts. In a client from New, the last two
+	// speak to the node at the address given, whether or not that leads.
 	Admission v1.AdmissionServiceClient
 	Status    v1.StatusServiceClient
 	Directory v1.DirectoryServiceClient
 
 	options Options
 	conn    line
-	connect func(context.Context) (*grpc.ClientConn, error) // It makes another connection like conn, for use until the context ends.
-	open    context.Context                                 // It ends at Close.
+	connect func(context.Context) (*Line, error) // It makes another line like conn, for use until the context ends.
+	open    context.Context                      // It ends at Close.
 	close   context.CancelFunc
 	routes  *routes
 	renewer *renewer
@@ -113,19 +118,32 @@ func ParseToken(text string) (string, error) {
 
 // New makes a client for an address that ParseAddress accepts. It connects on first use.
 func New(address string, o Options) (*Client, error) {
-	connect, err := connector(address, o)
+	halves := []*Node{{URL: cmp.Or(canonical(address), address)}}
+	if o.Standby != "" {
+		halves = append(halves, &Node{URL: cmp.Or(canonical(o.Standby), o.Standby)})
+	}
+	l, err := newLine(func(n *Node) (*grpc.ClientConn, error) { return prepare(n.URL, o.forHalf(n)) }, true, halves)
 	if err != nil {
 		return nil, err
 	}
-	conn, err := connect()
-	if err != nil {
-		return nil, err
-	}
-	return newClient(conn, func(context.Context) (*grpc.ClientConn, error) { return connect() }, o), nil
+	c := newClient(l, func(context.Context) (*Line, error) { return l.another() }, o)
+	given := l.halves[0].conn
+	c.Status, c.Directory = v1.NewStatusServiceClient(given), v1.NewDirectoryServiceClient(given)
+	return c, nil
 }
 
-// connector checks an address and its options, and returns what prepares a connection.
-func connector(address string, o Options, more ...grpc.DialOption) (func() (*grpc.ClientConn, error), error) {
+// forHalf lets a half that the edge has named show a certificate for its own address.
+func (o Options) forHalf(n *Node) Options {
+	if n.ID != "" && o.TLS != nil {
+		o.TLS = o.TLS.Clone()
+		o.TLS.ServerName = ""
+	}
+	o.Edge = cmp.Or(n.ID, o.Edge)
+	return o
+}
+
+// prepare checks an address and its options, and returns a connection that opens on first use.
+func prepare(address string, o Options, more ...grpc.DialOption) (*grpc.ClientConn, error) {
 	u, err := ParseAddress(address)
 	if err != nil {
 		return nil, err
@@ -160,12 +178,10 @@ func connector(address string, o Options, more ...grpc.DialOption) (func() (*grp
 	}
 	dial = slices.Concat(dial, tenant(o.Tenant).dialOptions(), more, reach(u.Host, o))
 	dial = append(dial, grpc.WithChainUnaryInterceptor(resendAfterGoAway)) // It comes last, to see an error before any note is added.
-	return func() (*grpc.ClientConn, error) {
-		return grpc.NewClient("passthrough:///"+url.PathEscape(u.Host), dial...)
-	}, nil
+	return grpc.NewClient("passthrough:///"+url.PathEscape(u.Host), dial...)
 }
 
-func newClient(conn line, connect func(context.Context) (*grpc.ClientConn, error), o Options) *Client {
+func newClient(conn line, connect func(context.Context) (*Line, error), o Options) *Client {
 	if o.Patience == 0 {
 		o.Patience = DefaultPatience
 	}

@@ -17,16 +17,26 @@ import (
 // ErrNoEdge says that the directory has no edge with some id, or none for some subscriber. It has codes.FailedPrecondition.
 var ErrNoEdge = status.Error(codes.FailedPrecondition, "the topology has no edge")
 
-// Node is an edge or a steward machine, as one Directory has it. It must not be modified.
+// Node is an edge, its standby or a steward machine, as one Directory has it. It must not be modified.
 type Node struct {
 	ID             string
 	URL            string // It serves the API there.
 	Subscribers    []netip.Prefix
 	StewardMachine bool
-	Draining       bool // It has been removed from the topology, and may still hold reservations.
-	Revocations    int  // Its keys have been revoked so often.
+	Draining       bool  // It has been removed from the topology, and may still hold reservations.
+	Revocations    int   // Its keys have been revoked so often.
+	Standby        *Node // It may be nil.
 
-	hearsay bool // Only an edge says that it is at this URL. No Directory has such a node.
+	cluster string // It is set only for a half that the other has named. Whoever answers there must be of this cluster.
+	hearsay bool   // Only an edge says that it is at this URL. No Directory has such a node.
+}
+
+// Halves lists the nodes that may lead an edge: its own, and then any standby.
+func (n *Node) Halves() []*Node {
+	if n.Standby == nil {
+		return []*Node{n}
+	}
+	return []*Node{n, n.Standby}
 }
 
 // Directory says which edge serves which subscribers, in one version of the topology. It never changes.
@@ -39,12 +49,13 @@ type Directory struct {
 	listsAbandoned      bool
 	servesEnsure        bool
 
-	edges    []*Node
-	speakers []*Node
-	byID     map[string]*Node
-	byPrefix map[netip.Prefix]*Node
-	lengths  map[int][]int // The lengths of the prefixes, longest first, by the length of their addresses.
-	replaced chan struct{}
+	edges     []*Node
+	speakers  []*Node
+	byID      map[string]*Node
+	byStandby map[string]*Node // It has the edges by their standbys' ids.
+	byPrefix  map[netip.Prefix]*Node
+	lengths   map[int][]int // The lengths of the prefixes, longest first, by the length of their addresses.
+	replaced  chan struct{}
 }
 
 // NewDirectory indexes what DirectoryService has answered. A Fleet does that by itself.
@@ -52,7 +63,7 @@ func NewDirectory(m *v1.Directory) (*Directory, error) {
 	d := &Directory{
 		cluster: m.Cluster, generation: m.Generation, version: m.Version, maxTTL: m.MaxTtl.AsDuration(), classes: m.Classes,
 		abandoned: m.AbandonedEdges, listsAbandoned: m.ListsAbandonedEdges, servesEnsure: m.ServesEnsure,
-		byID: map[string]*Node{}, byPrefix: map[netip.Prefix]*Node{}, lengths: map[int][]int{}, replaced: make(chan struct{}),
+		byID: map[string]*Node{}, byStandby: map[string]*Node{}, byPrefix: map[netip.Prefix]*Node{}, lengths: map[int][]int{}, replaced: make(chan struct{}),
 	}
 	for _, listed := range m.Nodes {
 		n, err := newNode(listed)
@@ -60,6 +71,9 @@ func NewDirectory(m *v1.Directory) (*Directory, error) {
 			return nil, fmt.Errorf("the directory's entry for %q: %w", listed.Id, err)
 		}
 		d.byID[n.ID] = n
+		if n.Standby != nil {
+			d.byStandby[n.Standby.ID] = n
+		}
 		if !n.StewardMachine {
 			d.edges = append(d.edges, n)
 		}
@@ -97,7 +111,10 @@ func newNode(m *v1.DirectoryNode) (*Node, error) {
 		}
 		n.Subscribers = append(n.Subscribers, p.Masked())
 	}
-	return n, nil
+	if m.Standby != nil {
+		n.Standby, err = newNode(m.Standby)
+	}
+	return n, err
 }
 
 // Cluster is the cluster's identity.
@@ -133,9 +150,9 @@ func (d *Directory) Speakers() []*Node { return d.speakers }
 // Replaced is closed once the Fleet that gave this directory has a newer one.
 func (d *Directory) Replaced() <-chan struct{} { return d.replaced }
 
-// Node finds an edge or a steward machine by its id. The error is an ErrNoEdge.
+// Node finds an edge or a steward machine by its id, or an edge by its standby's. The error is an ErrNoEdge.
 func (d *Directory) Node(id string) (*Node, error) {
-	if n := d.byID[id]; n != nil {
+	if n := cmp.Or(d.byID[id], d.byStandby[id]); n != nil {
 		return n, nil
 	}
 	return nil, remarkedError{ErrNoEdge, fmt.Sprintf(" %.128q", id)}

@@ -16,12 +16,18 @@ func (d *Directory) Message() *v1.Directory {
 		Classes: slices.Clone(d.classes), MachinesOnly: len(d.speakers) < len(d.byID), AbandonedEdges: slices.Clone(d.abandoned), ListsAbandonedEdges: d.listsAbandoned,
 	}
 	for _, id := range slices.Sorted(maps.Keys(d.byID)) {
-		n := d.byID[id]
-		listed := &v1.DirectoryNode{Id: id, Url: n.URL, StewardMachine: n.StewardMachine, Draining: n.Draining, Revocations: uint32(n.Revocations)}
-		for _, p := range n.Subscribers {
-			listed.Subscribers = append(listed.Subscribers, p.String())
-		}
-		m.Nodes = append(m.Nodes, listed)
+		m.Nodes = append(m.Nodes, d.byID[id].message())
 	}
 	return m
+}
+
+func (n *Node) message() *v1.DirectoryNode {
+	listed := &v1.DirectoryNode{Id: n.ID, Url: n.URL, StewardMachine: n.StewardMachine, Draining: n.Draining, Revocations: uint32(n.Revocations)}
+	for _, p := range n.Subscribers {
+		listed.Subscribers = append(listed.Subscribers, p.String())
+	}
+	if n.Standby != nil {
+		listed.Standby = n.Standby.message()
+	}
+	return listed
 }

@@ -84,7 +84,7 @@ func (f *Fleet) EdgeOf(subscriber netip.Addr) (*Client, error) {
 }
 
 // Edge returns the client for an edge, or an ErrNoEdge. It waits for nothing. The client is the fleet's to close,
-// and follows its edge to any new address.
+// and follows its edge to any new address, and to its standby.
 func (f *Fleet) Edge(id string) (*Client, error) { return f.clientFor(f.Directory().Node(id)) }
 
 func (f *Fleet) clientFor(n *Node, unknown error) (*Client, error) {
@@ -92,6 +92,13 @@ func (f *Fleet) clientFor(n *Node, unknown error) (*Client, error) {
 		f.Refresh()
 		return nil, unknown
 	}
+	return f.memberFor(n).client, nil
+}
+
+// Line returns the line that an edge's client uses, from which a program that connects by itself learns which half of a pair leads.
+func (f *Fleet) Line(edge *Node) (*Line, error) { return f.memberFor(edge).current() }
+
+func (f *Fleet) memberFor(n *Node) *member {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	m := f.members[n.ID]
@@ -100,7 +107,7 @@ func (f *Fleet) clientFor(n *Node, unknown error) (*Client, error) {
 		m.client = newClient(m, m.connectUntil, f.optionsFor(n))
 		f.members[n.ID] = m
 	}
-	return m.client, nil
+	return m
 }
 
 func (f *Fleet) optionsFor(n *Node) Options {
@@ -117,15 +124,14 @@ func (f *Fleet) TLS(n *Node) *tls.Config { return f.optionsFor(n).TLS }
 func (f *Fleet) connect(n *Node) (*grpc.ClientConn, error) { return f.connectWith(n, f.optionsFor(n)) }
 
 func (f *Fleet) connectWith(n *Node, o Options) (*grpc.ClientConn, error) {
-	connect, err := connector(n.URL, o, append(changingErrors(f.explain), grpc.WithIdleTimeout(idleConnection))...)
-	if err != nil {
-		return nil, err
-	}
-	return connect()
+	return prepare(n.URL, o, append(changingErrors(f.explain), grpc.WithIdleTimeout(idleConnection))...)
 }
 
 // explain makes a call that has reached another node look like one that has reached none, since the next directory cures both.
 func (f *Fleet) explain(err error) error {
+	if api.IsNotLeader(err) { // The edge may have a standby that this directory lacks.
+		f.Refresh()
+	}
 	if !api.IsWrongEdge(err) {
 		return err
 	}
@@ -142,9 +148,7 @@ func (f *Fleet) adopt(next *Directory) {
 		return
 	}
 	for id, m := range f.members {
-		if !old.byID[id].IsReachedLike(next.byID[id]) {
-			m.disconnect()
-		}
+		m.follow(next.byID[id])
 	}
 	close(old.replaced)
 }
@@ -159,10 +163,10 @@ type member struct {
 	fleet  *Fleet
 	id     string
 	client *Client
-	conn   atomic.Pointer[grpc.ClientConn] // Nil until a call needs it. It is set under the fleet's lock.
+	conn   atomic.Pointer[Line] // Nil until a call needs it. It is set under the fleet's lock.
 }
 
-func (m *member) connect() (*grpc.ClientConn, error) {
+func (m *member) connect() (*Line, error) {
 	if m.fleet.open.Err() != nil {
 		return nil, errFleetClosed
 	}
@@ -170,31 +174,33 @@ func (m *member) connect() (*grpc.ClientConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return m.fleet.connect(n)
+	return newLine(m.fleet.connect, false, n.Halves())
 }
 
-// connectUntil makes a connection beside the member's own, and closes it if the node moves or loses its key before ctx ends.
-func (m *member) connectUntil(ctx context.Context) (*grpc.ClientConn, error) {
-	first := m.fleet.Directory()
+// connectUntil makes a line beside the member's own, which follows the directory until ctx ends.
+func (m *member) connectUntil(ctx context.Context) (*Line, error) {
+	d := m.fleet.Directory()
 	conn, err := m.connect()
 	if err != nil {
 		return nil, err
 	}
 	go func() {
-		// An edge that has retired may still be sending its last events.
-		for d, was := first, first.byID[m.id]; d.byID[m.id] == nil || was.IsReachedLike(d.byID[m.id]); d = m.fleet.Directory() {
+		for {
 			select {
 			case <-d.Replaced():
 			case <-ctx.Done():
 				return
 			}
+			d = m.fleet.Directory()
+			if n := d.byID[m.id]; n != nil && conn.follow(n) != nil { // An edge that has retired may still be sending its last events.
+				_ = conn.Close() // Its user makes another, and learns the cause from that.
+			}
 		}
-		_ = conn.Close() // It fails only the second time.
 	}()
 	return conn, nil
 }
 
-func (m *member) current() (*grpc.ClientConn, error) {
+func (m *member) current() (*Line, error) {
 	if conn := m.conn.Load(); conn != nil {
 		return conn, nil
 	}
@@ -206,6 +212,13 @@ func (m *member) current() (*grpc.ClientConn, error) {
 	conn, err := m.connect()
 	m.conn.Store(conn)
 	return conn, err
+}
+
+// follow takes the member's entry in a new directory, which is nil if it has none.
+func (m *member) follow(n *Node) {
+	if conn := m.conn.Load(); conn != nil && (n == nil || conn.follow(n) != nil) {
+		m.disconnect() // The next call says why.
+	}
 }
 
 func (m *member) disconnect() {

@@ -109,7 +109,7 @@ func (f *Fleet) sources(d *Directory) []*Node {
 		nodes = someOf(d.speakers, mostAsked)
 		// A seed that the directory lists counts only as what it is listed as. Any other must pass checkSource.
 		for _, n := range d.byID {
-			strangers = slices.DeleteFunc(strangers, func(seed string) bool { return seed == n.URL })
+			strangers = slices.DeleteFunc(strangers, func(seed string) bool { return seed == n.URL || n.Standby != nil && seed == n.Standby.URL })
 		}
 	}
 	for _, i := range rand.Perm(len(strangers)) {

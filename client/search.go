@@ -56,7 +56,7 @@ func (f *Fleet) ListRejections(ctx context.Context, request *v1.ListRejectionsRe
 }
 
 // openOwn gives a search connections of its own, or it would leave as many open as there are edges.
-func (f *Fleet) openOwn(n *Node) (Invoker, error) { return f.connect(n) }
+func (f *Fleet) openOwn(n *Node) (Invoker, error) { return newLine(f.connect, false, n.Halves()) }
 
 // Search reads one page of an owner's reservations, or of the stranded ones, in the order of their edges' ids. Each shows its Edge.
 // An edge that gives no answer is named in UnansweredEdges, and is not asked again for later pages.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,30 +33,39 @@ var ErrClosed = errors.New("the stream is closed")
 // Stream sends operations in order without waiting for answers. Whatever is submitted while one
 // batch is being sent becomes the next, so batching adds no delay. It retries nothing: once it
 // breaks, open another and submit again, in order, what had no result. That may have been applied, so leave out
-// a Modify that names no revision, and a Reserve whose id has been released since.
+// a Modify that names no revision, and a Reserve whose id has been released since. The clean stop of a pair's leader does not break it.
 type Stream struct {
-	rpc      v1.AdmissionService_BatchStreamClient
+	edge     v1.AdmissionServiceClient
 	tenant   tenant // It is filled in before an operation is measured.
 	cancel   context.CancelFunc
 	finished chan struct{}
 	dates    dating.Clock
+	missed   []submitted // These reached no leader. Only the receiver uses it.
 
-	mu      sync.Mutex
-	work    sync.Cond          // the sender waits on it
-	room    sync.Cond          // Submit waits on it
-	unsent  []*v1.Operation    // A nil stands for the next of the batches apart.
-	apart   []*v1.BatchRequest // These are unsent, and each has a tag.
-	ordered []callback         // These are for the operations that share batches, in order.
-	tagged  map[uint32]batchCallback
-	lastTag uint32
-	err     error // Why Submit refuses.
+	mu          sync.Mutex
+	rpc         v1.AdmissionService_BatchStreamClient // Only the receiver replaces it.
+	submissions uint64
+	work        sync.Cond          // the sender waits on it
+	room        sync.Cond          // Submit waits on it
+	unsent      []*v1.Operation    // A nil stands for the next of the batches apart.
+	apart       []*v1.BatchRequest // These are unsent, and each has a tag.
+	ordered     []submitted        // These are for the operations that share batches, in order.
+	tagged      map[uint32]submittedBatch
+	lastTag     uint32
+	err         error // Why Submit refuses.
 }
 
-type callback = func(*v1.Result, error)
+// submitted is an operation that has no result yet. Its place counts the submissions up to it.
+type submitted struct {
+	place     uint64
+	operation *v1.Operation
+	done      func(*v1.Result, error)
+}
 
-type batchCallback struct {
-	results int
-	done    func([]*v1.Result, error)
+type submittedBatch struct {
+	place uint64
+	batch *v1.BatchRequest
+	done  func([]*v1.Result, error)
 }
 
 func waits(op *v1.Operation) bool {
@@ -70,10 +80,10 @@ func (c *Client) Stream(ctx context.Context) (*Stream, error) {
 		cancel()
 		return nil, err
 	}
-	s := &Stream{rpc: rpc, tenant: tenant(c.options.Tenant), cancel: cancel, finished: make(chan struct{}), tagged: map[uint32]batchCallback{}}
+	s := &Stream{edge: c.Admission, rpc: rpc, tenant: tenant(c.options.Tenant), cancel: cancel, finished: make(chan struct{}), tagged: map[uint32]submittedBatch{}}
 	s.work.L, s.room.L = &s.mu, &s.mu
-	go s.send()
-	go s.receive()
+	go s.send(rpc)
+	go s.receive(ctx)
 	return s, nil
 }
 
@@ -99,7 +109,10 @@ func (s *Stream) Submit(op *v1.Operation, done func(*v1.Result, error)) error {
 			done(results[0], nil)
 		})
 	}
-	return s.enqueue(func() { s.unsent, s.ordered = append(s.unsent, cmp.Or(op, noOperation)), append(s.ordered, done) })
+	op = cmp.Or(op, noOperation)
+	return s.enqueue(func() {
+		s.unsent, s.ordered = append(s.unsent, op), append(s.ordered, submitted{s.submissions, op, done})
+	})
 }
 
 var noOperation = new(v1.Operation)
@@ -117,7 +130,7 @@ func (s *Stream) SubmitAtomic(operations []*v1.Operation, done func([]*v1.Result
 func (s *Stream) submitApart(batch *v1.BatchRequest, done func([]*v1.Result, error)) error {
 	return s.enqueue(func() {
 		s.lastTag++
-		batch.Tag, s.tagged[s.lastTag] = new(s.lastTag), batchCallback{len(batch.Operations), done}
+		batch.Tag, s.tagged[s.lastTag] = new(s.lastTag), submittedBatch{s.submissions, batch, done}
 		s.unsent, s.apart = append(s.unsent, nil), append(s.apart, batch)
 	})
 }
@@ -130,6 +143,7 @@ func (s *Stream) enqueue(add func()) error {
 		s.room.Wait()
 	}
 	if s.err == nil {
+		s.submissions++
 		add()
 		s.work.Signal()
 	}
@@ -158,25 +172,28 @@ func (s *Stream) refuse(err error) {
 	s.room.Broadcast()
 }
 
-func (s *Stream) send() {
+func (s *Stream) send(rpc v1.AdmissionService_BatchStreamClient) {
 	for {
-		batch := s.nextBatch()
+		batch := s.nextBatch(rpc)
 		if len(batch.Operations) == 0 {
-			_ = s.rpc.CloseSend() // it always returns nil
+			_ = rpc.CloseSend() // it always returns nil
 			return
 		}
-		if s.rpc.Send(batch) != nil {
+		if rpc.Send(batch) != nil {
 			return // Recv reports the cause
 		}
 	}
 }
 
-// nextBatch waits for operations, and returns none once there will be no more.
-func (s *Stream) nextBatch() *v1.BatchRequest {
+// nextBatch waits for operations, and returns none once there will be no more for this call.
+func (s *Stream) nextBatch(rpc v1.AdmissionService_BatchStreamClient) *v1.BatchRequest {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for len(s.unsent) == 0 && s.err == nil {
+	for len(s.unsent) == 0 && s.err == nil && s.rpc == rpc {
 		s.work.Wait()
+	}
+	if s.rpc != rpc {
+		return new(v1.BatchRequest)
 	}
 	if len(s.unsent) > 0 && s.unsent[0] == nil {
 		batch := s.apart[0]
@@ -194,13 +211,13 @@ func (s *Stream) nextBatch() *v1.BatchRequest {
 	return batch
 }
 
-func (s *Stream) receive() {
+func (s *Stream) receive(ctx context.Context) {
 	defer close(s.finished)
-	err := s.deliver()
+	err := s.followLeader(ctx)
 	s.cancel()
 
 	s.mu.Lock()
-	orphans, batches := s.ordered, s.tagged
+	orphans, batches := slices.Concat(s.missed, s.ordered), s.tagged
 	s.ordered, s.tagged, s.unsent, s.apart = nil, nil, nil, nil
 	switch {
 	case !errors.Is(err, io.EOF):
@@ -211,42 +228,47 @@ func (s *Stream) receive() {
 	}
 	s.refuse(err)
 	s.mu.Unlock()
-	for _, done := range orphans {
-		done(nil, err)
+	for _, op := range orphans {
+		op.done(nil, err)
 	}
 	for _, batch := range batches {
 		batch.done(nil, err)
 	}
 }
 
-func (s *Stream) deliver() error {
+// deliver reads one call to its end, and reports whether a leader has answered on it.
+func (s *Stream) deliver() (led bool, _ error) {
 	for {
 		response, err := s.rpc.Recv()
 		if err != nil {
-			return err
+			return led, err
+		}
+		missed := len(response.Results) > 0 && missedLeader(response.Results[0])
+		if led = led || !missed; missed && response.Tag != nil {
+			continue
 		}
 		s.hearOfDates(response.Results)
 		callbacks, batch := s.takeCallbacks(response)
 		if batch != nil {
 			batch(response.Results, nil)
 		} else if len(callbacks) != len(response.Results) {
-			return fmt.Errorf("the edge sent %d results that were not asked for", len(response.Results))
+			return led, fmt.Errorf("the edge sent %d results that were not asked for", len(response.Results))
 		}
-		for i, done := range callbacks {
-			done(response.Results[i], nil)
+		for i, op := range callbacks {
+			s.settle(op, response.Results[i])
 		}
 	}
 }
 
 // takeCallbacks returns one callback for each result of the response, or one for them all, or else none.
-func (s *Stream) takeCallbacks(response *v1.BatchResponse) (each []callback, all func([]*v1.Result, error)) {
+func (s *Stream) takeCallbacks(response *v1.BatchResponse) (each []submitted, all func([]*v1.Result, error)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.room.Broadcast()
 	n := len(response.Results)
 	if response.Tag == nil && n <= len(s.ordered) {
 		each, s.ordered = s.ordered[:n], s.ordered[n:]
-	} else if batch, ok := s.tagged[response.GetTag()]; ok && response.Tag != nil && n == batch.results {
+	} else if batch, ok := s.tagged[response.GetTag()]; ok && response.Tag != nil && n == len(batch.batch.Operations) {
 		delete(s.tagged, *response.Tag)
 		all = batch.done
 	}

@@ -1,0 +1,191 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"headroom/api"
+	v1 "headroom/api/headroomv1"
+)
+
+// While a line to a pair is in use, each half holds one question of it, and answers as soon as it gains or loses the lead.
+// So the line hears of a takeover from the half that lives, and never has to guess whether the other is dead or slow.
+// An edge without a standby holds the question until it is given one.
+
+// leadTimeout is how long a half may leave that question open.
+const leadTimeout = api.LeadHold + 2*time.Second
+
+// use is how much a line is needed.
+type use struct {
+	since    time.Time
+	last     atomic.Int64 // The last call began so long after since. It is zero before the first.
+	streams  atomic.Int32
+	reached  atomic.Bool   // Some call has been answered, so there is somebody to ask.
+	refused  chan struct{} // The edge has said that it does not lead, so it has a standby.
+	watching atomic.Bool   // Every half that needs watching is known to be watched.
+}
+
+func (l *Line) touch() {
+	l.use.last.Store(int64(time.Since(l.use.since)) + 1)
+	if !l.use.watching.Load() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.startWatching()
+	}
+}
+
+func (l *Line) noteOutcome(err error) {
+	refused := api.IsNotLeader(err)
+	if refused {
+		select {
+		case l.use.refused <- struct{}{}:
+		default:
+		}
+	}
+	if !l.use.reached.Load() && (!cutShort(err) || refused) {
+		l.use.reached.Store(true)
+		l.touch()
+	}
+}
+
+// Hold has the line go on following the leader until release is called, although no calls begin. It is for a stream.
+func (l *Line) Hold() (release func()) {
+	l.use.streams.Add(1)
+	l.touch()
+	return sync.OnceFunc(func() { l.use.streams.Add(-1) })
+}
+
+func (l *Line) needsWatching() bool {
+	last := time.Duration(l.use.last.Load())
+	inUse := l.use.streams.Load() > 0 || last > 0 && time.Since(l.use.since)-last < idleConnection
+	mayGainStandby := l.learns && l.use.reached.Load()
+	return inUse && (l.paired.Load() || mayGainStandby)
+}
+
+// startWatching needs the lock.
+func (l *Line) startWatching() {
+	needed := l.needsWatching()
+	l.use.watching.Store(needed || !l.learns && !l.paired.Load())
+	for _, h := range l.halves {
+		if needed && !h.watched {
+			h.watched = true
+			go l.watch(h)
+		}
+	}
+}
+
+// reconsider ends the watching of a half unless it is still needed, and reports whether it goes on.
+func (l *Line) reconsider(h *half) (watched bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.use.watching.Store(false) // This comes first, so that a call which begins now starts the watch again.
+	if h.watched = h.open.Err() == nil && l.needsWatching(); !h.watched {
+		h.claim.Store(nil)
+	}
+	return h.watched
+}
+
+// questionTime returns the context for one question. That to an edge without a standby lasts while the line is in use.
+func (l *Line) questionTime(h *half, alone bool) (context.Context, context.CancelFunc) {
+	if !alone {
+		return context.WithTimeout(h.open, leadTimeout)
+	}
+	ctx, cancel := context.WithCancel(h.open)
+	go func() {
+		defer cancel()
+		for awake := true; awake && l.needsWatching(); {
+			awake = sleep(ctx, idleConnection)
+		}
+	}()
+	return ctx, cancel
+}
+
+func (l *Line) watch(h *half) {
+	alone := false // Its last answer named no partner.
+	for watched := true; watched; watched = l.reconsider(h) {
+		known := h.claim.Load()
+		ctx, cancel := l.questionTime(h, alone)
+		var header metadata.MD
+		answer, err := v1.NewDirectoryServiceClient(h.conn).GetLead(ctx, &v1.GetLeadRequest{Known: known}, grpc.WaitForReady(true), grpc.Header(&header))
+		cancel()
+		if viaGateway := header.Get(api.EdgeHeader) != nil; viaGateway {
+			return // It follows the leader itself, and callers are not to go round it. The half counts as watched for good.
+		}
+		l.hear(h, answer)
+		alone = err == nil && answer.Partner == nil
+		switch code := status.Code(err); {
+		case code == codes.Unavailable, code == codes.DeadlineExceeded:
+			sleep(h.open, answerGrace)
+		case alone && known == nil: // It will hold the next question.
+		case answer.GetPartner() == nil: // It may hold too many questions, or will not say.
+			select {
+			case <-time.After(askEvery):
+			case <-l.use.refused:
+			case <-h.open.Done():
+			}
+		case known != nil && *known == answer.Lead: // It may hold too many questions to keep this one.
+			sleep(h.open, answerGrace)
+		}
+	}
+}
+
+func (h *half) claimed() uint64 {
+	if claim := h.claim.Load(); claim != nil {
+		return *claim
+	}
+	return 0
+}
+
+// hear takes a half's answer, which is nil if it gave none.
+func (l *Line) hear(from *half, answer *v1.GetLeadResponse) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if stranger := from.node.cluster != "" && from.node.cluster != answer.GetCluster(); answer == nil || stranger || from.open.Err() != nil || len(l.halves) == 0 {
+		from.claim.Store(nil)
+		return
+	}
+	from.id = answer.GetNode().GetId()
+	from.claim.Store(&answer.Lead)
+	if l.learns {
+		_ = l.setHalves(l.halvesAfter(from, answer)) // It fails for an address that may not be sent the token, which is then not used.
+	}
+	l.choose()
+}
+
+// halvesAfter adds the partner that an answer names, and drops what the leader no longer names. The addresses that
+// the caller gave always stay, since they may be a proxy's.
+func (l *Line) halvesAfter(from *half, answer *v1.GetLeadResponse) []*Node {
+	nodes := slices.DeleteFunc(l.nodes(), func(n *Node) bool {
+		is := func(named *v1.DirectoryNode) bool { return n.ID == named.GetId() && n.URL == canonical(named.GetUrl()) }
+		return n.cluster != "" && n != from.node && answer.Lead > 0 && !is(answer.Node) && !is(answer.Partner)
+	})
+	partner := &Node{ID: answer.Partner.GetId(), URL: canonical(answer.Partner.GetUrl()), cluster: answer.Cluster}
+	switch {
+	case partner.URL == "", partner.cluster == "":
+	case from.node.hasTLS() && !partner.hasTLS(): // That would be this machine's loopback, and not the edge's.
+	case slices.ContainsFunc(l.halves, func(h *half) bool { return h.id == partner.ID || h.node.URL == partner.URL }):
+	case len(nodes) >= mostAddresses:
+	default:
+		nodes = append(nodes, partner)
+	}
+	return nodes
+}
+
+// mostAddresses are two that the caller gives, and the same two as the edge spells them.
+const mostAddresses = 4
+
+// canonical is empty for what is no address.
+func canonical(address string) string {
+	if u, err := ParseAddress(address); err == nil {
+		return u.String()
+	}
+	return ""
+}
