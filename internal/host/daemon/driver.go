@@ -60,6 +60,7 @@ type driver struct {
 	timer      *time.Timer
 	due        unit.Mono // The timer is set for this time.
 	tickets    tickets
+	pair       pairing
 	yielder    yielder
 	processors *processors // It is nil on a steward machine, whose bursts all of its edges wait for.
 	toSelf     []wire.Message
@@ -91,6 +92,7 @@ func (d *driver) begin() {
 
 // end lets out what the step produced, and finishes it.
 func (d *driver) end() {
+	d.takeHeld()
 	due := d.node.Flush()
 	for round := 0; len(d.toSelf) > 0; round++ {
 		if round == stepRounds {
@@ -104,6 +106,7 @@ func (d *driver) end() {
 		d.toSelf = d.toSelf[:0]
 		due = d.node.Flush()
 	}
+	due = min(due, d.followPair())
 	d.takeCopies()
 	if d.processors != nil {
 		d.processors.review(d.now.Mono)
@@ -218,6 +221,7 @@ func (d *driver) close() {
 	close(d.closing)
 	d.timer.Stop()
 	d.tickets.answerAll(&stopping)
+	d.pair.refuseHeld()
 }
 
 var stopping = call.Answer{Outcome: call.Unavailable, Cause: "the edge is shutting down"}
@@ -242,13 +246,22 @@ func (d *driver) Submit(requests []call.Request, to server.Answerer) {
 		last := min(i+stepRequests, len(requests))
 		d.node.Expect(requests[i:last])
 		for ; i < last; i++ {
-			if d.closed {
+			switch {
+			case d.closed:
 				to.Answer(i, &stopping)
-			} else if kept := d.node.Take(d.tickets.issue(to, i), &requests[i]); kept {
-				to.Waits(i)
+			case d.holds():
+				d.pair.held = append(d.pair.held, heldRequest{requests[i].Clone(), waiter{to, i}})
+			default:
+				d.take(&requests[i], waiter{to, i})
 			}
 		}
 		d.endSoon()
+	}
+}
+
+func (d *driver) take(r *call.Request, w waiter) {
+	if kept := d.node.Take(d.tickets.issue(w.to, w.index), r); kept {
+		w.to.Waits(w.index)
 	}
 }
 

@@ -55,7 +55,7 @@ func (d *driver) serveTether(ctx context.Context, order tether.Order, orders <-c
 	for started := time.Now(); ; {
 		var poll <-chan time.Time
 		if !report.Ready {
-			d.with(func(n *node.Node) { e := n.Edge(); report.Ready, report.Waiting = e.Ready, e.Waiting })
+			d.with(func(n *node.Node) { report.Ready, report.Waiting = hasStarted(n) })
 			poll = time.After(min(firstPoll+time.Since(started)/8, longestPoll))
 		}
 		p := d.Plan()

@@ -80,7 +80,7 @@ func (l *link) dialFailed(err error) {
 		return
 	}
 	l.t.calls.fail(l.peer, err)
-	if errors.Is(err, syscall.ECONNREFUSED) && l.raft.Load() {
+	if errors.Is(err, syscall.ECONNREFUSED) && (l.raft.Load() || l.t.isPartner(l.peer)) {
 		l.reportHangUp()
 	}
 	level := slog.LevelInfo

@@ -1,0 +1,91 @@
+package daemon
+
+import (
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/node"
+	"headroom/internal/core/unit"
+)
+
+const (
+	// longestHold is how long into a takeover requests are held back. By then a steward is away, and the edge must go on without it.
+	longestHold = time.Second
+	// linger is how long a leader that has handed over goes on refusing calls. A refusal says that the call had
+	// no effect, which a closed connection does not, so callers can follow the lead without an error.
+	linger = 500 * time.Millisecond
+)
+
+// pairing is what a driver keeps for an edge with a standby. The driver's lock guards it.
+type pairing struct {
+	holdUntil unit.Mono      // It is zero unless the node is taking over.
+	held      []heldRequest  // The API's limits on its load bound these.
+}
+
+type heldRequest struct {
+	call.Request
+	waiter
+}
+
+// holds reports whether a request must wait, for the takeover or behind those that did.
+func (d *driver) holds() bool { return d.now.Mono < d.pair.holdUntil || len(d.pair.held) > 0 }
+
+// takeHeld gives the node a step's worth of the requests whose wait is over.
+func (d *driver) takeHeld() {
+	p := &d.pair
+	for range stepRequests {
+		if len(p.held) == 0 {
+			p.held = nil
+		}
+		if p.held == nil || d.now.Mono < p.holdUntil {
+			return
+		}
+		d.take(&p.held[0].Request, p.held[0].waiter)
+		p.held = p.held[1:]
+	}
+}
+
+// followPair notes what a step has made of the node's part, and returns when held requests are due.
+func (d *driver) followPair() unit.Mono {
+	p := &d.pair
+	switch {
+	case !d.node.TakingOver():
+		p.holdUntil = 0
+	case p.holdUntil == 0:
+		p.holdUntil = d.now.Mono.Add(longestHold)
+	}
+	if len(p.held) == 0 {
+		return unit.Never
+	}
+	return max(p.holdUntil, d.now.Mono)
+}
+
+// handOver closes the run. A leader whose standby takes over then goes on refusing calls for a while.
+func (d *driver) handOver(deadline time.Time) {
+	relieved := false
+	d.closeRun(func(n *node.Node) {
+		_, paired := n.Lead()
+		n.Stop()
+		relieved = paired && !n.LeavesLogOpen()
+	}, deadline)
+	if relieved {
+		time.Sleep(min(linger, time.Until(deadline)))
+	}
+}
+
+// hasStarted counts a half that stands by only once it could take over.
+func hasStarted(n *node.Node) (started bool, waiting string) {
+	e := n.Edge()
+	if e.StandsBy() {
+		return e.Pair.Paired, "the other half to pair with it"
+	}
+	return e.Ready, e.Waiting
+}
+
+// refuseHeld is for a driver that closes.
+func (p *pairing) refuseHeld() {
+	for i := range p.held {
+		p.held[i].to.Answer(p.held[i].index, &call.Answer{Outcome: call.NotLeader})
+	}
+	p.held = nil
+}
