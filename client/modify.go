@@ -9,12 +9,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/core/call"
 )
 
 var (
-	errReused   = status.Error(codes.NotFound, "the reservation has ended, and another has its id")
-	errOutdated = status.Error(codes.Aborted, "the reservation is not at this revision, although it has terms that were asked for; Get shows how it stands")
+	errReused   = reason.NotLive.New("the reservation has ended, and another has its id")
+	errOutdated = reason.RevisionMoved.New("the reservation is not at this revision, although it has terms that were asked for; Get shows how it stands")
 )
 
 // Modify returns the changed reservation, or an error as Reserve does. It takes effect once at most, and never after a

@@ -2,9 +2,12 @@ package client
 
 import (
 	"context"
+	"net/netip"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
+
+	"headroom/api/reason"
 )
 
 // remarkedError is a status error with a remark after its message. It keeps the code, and errors.Is still finds the cause.
@@ -14,13 +17,24 @@ type remarkedError struct {
 }
 
 func (e remarkedError) GRPCStatus() *status.Status {
-	s := status.Convert(e.cause)
-	return status.New(s.Code(), s.Message()+e.remark)
+	why, message := reason.Split(e.cause)
+	return why.Status(message + e.remark)
 }
 
 func (e remarkedError) Error() string { return e.GRPCStatus().Err().Error() }
 
 func (e remarkedError) Unwrap() error { return e.cause }
+
+// unknownSubscriberError is an ErrNoEdge with a reason of its own.
+type unknownSubscriberError struct{ subscriber netip.Addr }
+
+func (e unknownSubscriberError) GRPCStatus() *status.Status {
+	return reason.UnknownSubscriber.Status("the topology has no edge for the subscriber " + e.subscriber.String())
+}
+
+func (e unknownSubscriberError) Error() string { return e.GRPCStatus().Err().Error() }
+
+func (e unknownSubscriberError) Unwrap() error { return ErrNoEdge }
 
 // changingErrors returns options that pass the outcome of every call through change, even nil.
 func changingErrors(change func(error) error) []grpc.DialOption {

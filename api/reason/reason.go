@@ -54,7 +54,12 @@ func (r Reason) Status(message string) *status.Status {
 }
 
 // New returns a gRPC status error, or nil for the zero Reason.
-func (r Reason) New(message string) error { return r.Status(message).Err() }
+func (r Reason) New(message string) error {
+	if r.code == codes.OK {
+		return nil
+	}
+	return r.Status(message).Err()
+}
 
 // Errorf is New with a format.
 func (r Reason) Errorf(format string, args ...any) error { return r.New(fmt.Sprintf(format, args...)) }

@@ -25,6 +25,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/pki"
+	"headroom/internal/serve/message"
 )
 
 const (
@@ -141,17 +142,17 @@ func callOn[A, Q any](ctx context.Context, l *line, token, method string, reques
 	}
 	answer, err := connect.NewClient[Q, A](l.http, l.url+method).CallUnary(ctx, r)
 	if failure, ok := errors.AsType[*connect.Error](err); ok {
-		message := failure.Message()
+		text := failure.Message()
 		if failure.Code() == connect.CodeUnimplemented {
-			message = fmt.Sprintf("%s does not know this command (%s); if it runs an earlier release, upgrade every node, and then run 'headroom finish-upgrade'", l.url, message)
+			text = fmt.Sprintf("%s does not know this command (%s); if it runs an earlier release, upgrade every node, and then run 'headroom finish-upgrade'", l.url, text)
 		}
 		if errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) {
-			message = fmt.Sprintf("the connection to %s broke before its answer, so the call may have taken effect; it is safe to run the command again", l.url)
+			text = fmt.Sprintf("the connection to %s broke before its answer, so the call may have taken effect; it is safe to run the command again", l.url)
 		}
 		if host, secure := strings.CutPrefix(l.url, "https://"); secure && !connect.IsWireError(err) {
-			message += client.ProxyNote(host)
+			text += client.ProxyNote(host)
 		}
-		return nil, status.Error(codes.Code(failure.Code()), message)
+		return nil, message.ReasonOf(failure).New(text)
 	} else if err != nil {
 		return nil, err
 	}

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/codes"
 
-	"headroom/api"
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/client"
 	"headroom/internal/host/nodedir"
 )
@@ -99,7 +99,7 @@ func listEdge(cmd *cobra.Command, to *target, wanted listFilter) error {
 
 	cursor, err := eventCursor(ctx, edge, "")
 	switch {
-	case errors.Is(err, api.ErrNoRoute) && wanted.searches(): // A gateway bounds its own wait for each edge, and a search has no cursor.
+	case reason.Of(err) == reason.NoEdgeNamed && wanted.searches(): // A gateway bounds its own wait for each edge, and a search has no cursor.
 		return printListing(cmd.Context(), cmd, to, wanted.read(cmd.Context(), edge), "")
 	case err != nil:
 		return cmp.Or(context.Cause(ctx), plainError(err))

@@ -9,9 +9,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"headroom/api"
+	"headroom/api/reason"
 	"headroom/internal/host/nodedir"
-	"headroom/internal/serve/operator"
 )
 
 // proxyNoteStart begins the remark that the client adds to a failure if a proxy is in the way.
@@ -33,11 +32,11 @@ func plainError(err error) error {
 		return errors.New("a proxy has cut the call off; it is safe to run the command again")
 	case s.Code() == codes.Canceled:
 		return errors.New("interrupted; it is safe to run the command again")
-	case errors.Is(err, api.ErrNoRoute):
+	case reason.Of(err) == reason.NoEdgeNamed:
 		return errors.New("that address is a gateway's, so say which edge with --edge or --subscriber")
-	case errors.Is(err, operator.ErrNotAdmin):
+	case reason.Of(err) == reason.NeedsAdminToken:
 		return fmt.Errorf("this needs a valid admin token; give the cluster's %s, by --dir or --credential", nodedir.AdminFile)
-	case s.Code() == codes.PermissionDenied && strings.HasSuffix(s.Message(), "admin"):
+	case reason.Of(err) == reason.WrongRole:
 		return fmt.Errorf("%s; give the cluster's %s or another token with that role, by --dir or --credential", s.Message(), nodedir.AdminFile)
 	case s.Code() == codes.Unauthenticated:
 		return fmt.Errorf("%s; give a valid one with --credential FILE, as 'headroom token add --out FILE' makes it", s.Message())

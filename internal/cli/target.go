@@ -20,6 +20,7 @@ import (
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/client"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
@@ -252,7 +253,7 @@ func (c *connection) edgeOnceStarted(ctx context.Context) (*v1.GetEdgeResponse, 
 	const pause = 20 * time.Millisecond
 	for {
 		edge, err := c.Status.GetEdge(ctx, &v1.GetEdgeRequest{})
-		if !errors.Is(err, api.ErrJustStarted) {
+		if reason.Of(err) != reason.JustStarted {
 			return edge, err
 		}
 		time.Sleep(pause)
@@ -260,7 +261,7 @@ func (c *connection) edgeOnceStarted(ctx context.Context) (*v1.GetEdgeResponse, 
 }
 
 func refusesToken(err error) bool {
-	return status.Code(err) == codes.Unauthenticated || errors.Is(err, api.ErrEarlyToken)
+	return status.Code(err) == codes.Unauthenticated || reason.Of(err) == reason.EarlyToken
 }
 
 func (t *target) dialWithSpare(name, address string) (*connection, error) {

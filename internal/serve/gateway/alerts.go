@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/config/placement"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/uplink"
@@ -78,7 +79,7 @@ func (g *gateway) takeAlerts(r *http.Request) error {
 	}
 	orders, faults, err := ordersOf(body, r.URL.Query().Get("hold"))
 	if err != nil {
-		return status.Error(codes.InvalidArgument, err.Error())
+		return reason.InvalidRequest.New(err.Error())
 	}
 	for some := range slices.Chunk(orders, placement.MaxOutages) {
 		refused, err := t.changeOutages(ctx, some)
@@ -88,7 +89,7 @@ func (g *gateway) takeAlerts(r *http.Request) error {
 		faults = append(faults, refused...)
 	}
 	if len(faults) > 0 { // Alertmanager logs and counts this.
-		return status.Errorf(codes.InvalidArgument, "the other alerts were taken, but: %s", placement.SomeOf(faults))
+		return reason.InvalidRequest.Errorf("the other alerts were taken, but: %s", placement.SomeOf(faults))
 	}
 	return nil
 }
@@ -140,14 +141,14 @@ func (t *trip) changeOutages(ctx context.Context, orders []*v1.OutageOrder) (ref
 			return made.Refused, err
 		}
 	}
-	return nil, status.Error(codes.Unavailable, "other changes to the cluster kept coming first")
+	return nil, reason.Unavailable.New("other changes to the cluster kept coming first")
 }
 
 // post is Invoke for AdminService, which is not served as gRPC.
 func (t *trip) post(ctx context.Context, method string, request, reply proto.Message) error {
 	body, err := proto.Marshal(request)
 	if err != nil {
-		return status.Error(codes.InvalidArgument, err.Error())
+		return reason.InvalidRequest.New(err.Error())
 	}
 	head := append(t.head(nil, http.MethodPost, method), uplink.Field{Name: "content-type", Value: "application/proto"})
 	response, err := t.exchange(ctx, method, head, body)
@@ -155,7 +156,7 @@ func (t *trip) post(ctx context.Context, method string, request, reply proto.Mes
 		err = statusOf(response)
 	}
 	if err == nil && proto.Unmarshal(response.Body, reply) != nil {
-		return status.Errorf(codes.Internal, "the answer of %s cannot be read", t.node.ID)
+		return reason.Internal.Errorf("the answer of %s cannot be read", t.node.ID)
 	}
 	return err
 }

@@ -12,14 +12,13 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 	reflectionalpha "google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
-	"google.golang.org/grpc/status"
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/core/wire"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/uplink"
@@ -73,8 +72,8 @@ const (
 
 var (
 	buffers     = sync.Pool{New: func() any { return new([usualBytes]byte) }}
-	errLongHead = status.Error(codes.ResourceExhausted, "the request's headers are too long")
-	errStopping = status.Error(codes.Unavailable, "the gateway is stopping, and what was not answered may have taken effect")
+	errLongHead = reason.TooLarge.New("the request's headers are too long")
+	errStopping = reason.Unavailable.New("the gateway is stopping, and what was not answered may have taken effect")
 )
 
 // forward passes a call on. An error that it returns may come after some of a stream's messages.
@@ -143,7 +142,7 @@ func (t *trip) readBody(r *http.Request, body []byte) ([]byte, error) {
 	}
 	for {
 		if max(int64(len(body)), r.ContentLength) > int64(limit+prefixBytes) {
-			return nil, status.Errorf(codes.ResourceExhausted, "the message is over the limit of %d bytes", limit)
+			return nil, reason.TooLarge.Errorf("the message is over the limit of %d bytes", limit)
 		}
 		if len(body) == cap(body) {
 			if err := t.take(len(body)); err != nil {
@@ -157,7 +156,7 @@ func (t *trip) readBody(r *http.Request, body []byte) ([]byte, error) {
 		case errors.Is(err, io.EOF):
 			return body, nil
 		case err != nil:
-			return nil, status.Errorf(codes.DeadlineExceeded, "the request did not arrive whole and in time: %v", err)
+			return nil, reason.TimedOut.Errorf("the request did not arrive whole and in time: %v", err)
 		}
 	}
 }

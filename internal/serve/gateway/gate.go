@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"headroom/api"
+	"headroom/api/reason"
 	"headroom/internal/serve/intake"
 )
 
@@ -25,6 +26,9 @@ const (
 	// gatePatience is for all of one request's calls to the edge.
 	gatePatience = 5 * time.Second
 )
+
+// errorHeader has the reason of a refusal, since a web server reads no body.
+const errorHeader = "Headroom-Error"
 
 var gateParameters = []string{"id", "path", "kbps", "ttl", "class"}
 
@@ -44,7 +48,9 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Retry-After", "1")
 	}
 	if err != nil {
-		http.Error(w, status.Convert(err).Message(), code)
+		why, text := reason.Split(err)
+		w.Header().Set(errorHeader, why.String())
+		http.Error(w, text, code)
 		return
 	}
 	w.WriteHeader(code)
@@ -73,7 +79,7 @@ func (g *gate) decide(header http.Header, r *http.Request) error {
 		return err
 	}
 	if len(r.Header[api.SubscriberHeader]) > 1 { // One of them may be the viewer's own.
-		return status.Errorf(codes.InvalidArgument, "%s is given twice", api.SubscriberHeader)
+		return reason.InvalidRequest.Errorf("%s is given twice", api.SubscriberHeader)
 	}
 	to, err := g.routeOf(requestOf(r).header)
 	switch {
@@ -103,7 +109,7 @@ func (g *gate) decide(header http.Header, r *http.Request) error {
 // parseViewer refuses a parameter that comes twice, since a viewer could have put the second into a part of its URL.
 func parseViewer(rawQuery string, ttl time.Duration) (*viewer, error) {
 	invalid := func(format string, args ...any) (*viewer, error) {
-		return nil, status.Errorf(codes.InvalidArgument, format+"; ask for /gate?id=ID&path=PATH&kbps=N[&ttl=30s][&class=CLASS]", args...)
+		return nil, reason.InvalidRequest.Errorf(format+"; ask for /gate?id=ID&path=PATH&kbps=N[&ttl=30s][&class=CLASS]", args...)
 	}
 	query, err := url.ParseQuery(rawQuery)
 	if err != nil {

@@ -18,6 +18,7 @@ import (
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
+	"headroom/internal/serve/message"
 )
 
 func TestCallsOfEveryProtocolAndSizePassWithTheirRouteAndToken(t *testing.T) {
@@ -70,7 +71,7 @@ func TestAnEdgeWithAnotherTopologyIsUnavailableAndPromptsALookAtTheTopology(t *t
 	t.Parallel()
 	const name = v1.AdmissionService_Reserve_FullMethodName
 	f := start(t, 0, startEdge(t, connect.NewUnaryHandlerSimple(name, func(context.Context, *v1.ReserveRequest) (*v1.ReserveResponse, error) {
-		return nil, connectError(api.WrongEdge("100%% not mine"))
+		return nil, message.ConnectError(api.WrongEdge("100%% not mine"))
 	})).URL)
 	for name, w := range ways {
 		f.refreshes.Store(0)

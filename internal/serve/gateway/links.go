@@ -8,9 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
+	"headroom/api/reason"
 	"headroom/client"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/uplink"
@@ -22,7 +20,7 @@ const redialAfter = 50 * time.Millisecond
 // doubtedFor is how long calls do not wait out a dial of a node that has been silent.
 const doubtedFor = time.Minute
 
-var errNoLink = status.Error(codes.ResourceExhausted, "the gateway has as many connections to edges as it may, and all are in use; try again shortly")
+var errNoLink = reason.Overloaded.New("the gateway has as many connections to edges as it may, and all are in use; try again shortly")
 
 type linkKey struct {
 	node  string

@@ -19,8 +19,10 @@ import (
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/client"
 	"headroom/internal/serve/intake"
+	"headroom/internal/serve/message"
 	"headroom/internal/serve/rpc"
 )
 
@@ -45,7 +47,7 @@ func (g *gateway) ownRoutes() *http.ServeMux {
 	serveOwn(mux, healthpb.Health_Check_FullMethodName, checkHealth)
 	mux.HandleFunc("POST "+healthpb.Health_Watch_FullMethodName, func(w http.ResponseWriter, r *http.Request) {
 		// gRPC's clients take this to mean healthy for as long as they are connected.
-		writeError(w, r, status.Error(codes.Unimplemented, "a gateway is healthy for as long as it answers; call Check"))
+		writeError(w, r, reason.NotSupported.New("a gateway is healthy for as long as it answers; call Check"))
 	})
 	serveOwn(mux, v1.AdmissionService_List_FullMethodName, searching(g, (*client.Directory).Search))
 	serveOwn(mux, v1.AdmissionService_ListRejections_FullMethodName, searching(g, (*client.Directory).SearchRejections))
@@ -56,16 +58,16 @@ func (g *gateway) ownRoutes() *http.ServeMux {
 }
 
 func serveOwn[Q, A any](mux *http.ServeMux, name string, method func(context.Context, *Q) (*A, error)) {
-	mux.Handle("POST "+name, connect.NewUnaryHandlerSimple(name, func(ctx context.Context, request *Q) (*A, error) {
+	mux.Handle("POST "+name, message.WithReasons(connect.NewUnaryHandlerSimple(name, func(ctx context.Context, request *Q) (*A, error) {
 		answer, err := method(ctx, request)
-		return answer, connectError(err)
-	}, codecs, rpc.ReadLimit(maxOwnRequestBytes)))
+		return answer, message.ConnectError(err)
+	}, codecs, rpc.ReadLimit(maxOwnRequestBytes))))
 }
 
 // checkHealth says nothing of the edges: a balancer that dropped gateways for a dead edge would drop them all.
 func checkHealth(_ context.Context, r *healthpb.HealthCheckRequest) (*healthpb.HealthCheckResponse, error) {
 	if r.Service != "" && r.Service != v1.AdmissionService_ServiceDesc.ServiceName {
-		return nil, status.Error(codes.NotFound, "unknown service")
+		return nil, reason.UnknownName.New("unknown service")
 	}
 	return &healthpb.HealthCheckResponse{Status: healthpb.HealthCheckResponse_SERVING}, nil
 }
@@ -140,7 +142,7 @@ func (g *gateway) forOperators(next http.Handler) http.Handler {
 			p.seesStatus.Store(accepted)
 		}
 		if !accepted && !p.seesStatus.Load() {
-			writeError(w, r, cmp.Or(refusal, status.Error(codes.Unavailable, "no edge has answered, so the gateway cannot check the token")))
+			writeError(w, r, cmp.Or(refusal, reason.Unavailable.New("no edge has answered, so the gateway cannot check the token")))
 			return
 		}
 		next.ServeHTTP(w, r)

@@ -5,15 +5,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
+	"headroom/api/reason"
 	"headroom/internal/serve/intake"
 )
 
 const beatEvery = time.Second
 
-var errWasFrozen = status.Error(codes.Unavailable, "the gateway has been frozen, so the call may be too old to pass on; send it again")
+var errWasFrozen = reason.Unavailable.New("the gateway has been frozen, so the call may be too old to pass on; send it again")
 
 // pulse notices that the process has been frozen. Callers have given up on what waits in its sockets by then, and
 // a Reserve among that would be admitted if its Release, through another gateway, has been forgotten.

@@ -8,12 +8,11 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/status"
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/client"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/uplink"
@@ -23,10 +22,10 @@ import (
 const via = ".via."
 
 var (
-	errNoToken     = status.Error(codes.Unauthenticated, `this gateway needs a token, such as the client token, as "Authorization: Bearer TOKEN"`)
-	errCrossOrigin = status.Error(codes.PermissionDenied, "web pages from other origins may not call this API")
-	errForeignHost = status.Error(codes.PermissionDenied, "this gateway asks for no credentials, so it answers only to localhost or a loopback address")
-	errNeedsHTTP2  = status.Error(codes.Unimplemented, "gRPC and BatchStream need HTTP/2; over HTTP/1.1, send JSON, and call Batch")
+	errNoToken     = reason.BadToken.New(`this gateway needs a token, such as the client token, as "Authorization: Bearer TOKEN"`)
+	errCrossOrigin = reason.NotAllowed.New("web pages from other origins may not call this API")
+	errForeignHost = reason.NotAllowed.New("this gateway asks for no credentials, so it answers only to localhost or a loopback address")
+	errNeedsHTTP2  = reason.NotSupported.New("gRPC and BatchStream need HTTP/2; over HTTP/1.1, send JSON, and call Batch")
 )
 
 var (

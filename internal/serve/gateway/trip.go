@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"headroom/api"
+	"headroom/api/reason"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/uplink"
 )
@@ -22,9 +23,9 @@ const (
 	shortcutBytes = 4 << 10  // One without a goroutine takes this.
 )
 
-var errBusy = status.Error(codes.ResourceExhausted, "too many of this token's calls are waiting in the gateway; try again shortly, with fewer or smaller calls at once")
+var errBusy = reason.Overloaded.New("too many of this token's calls are waiting in the gateway; try again shortly, with fewer or smaller calls at once")
 
-var errUnguarded = status.Error(codes.PermissionDenied, "the node is on loopback and checks no token, so a gateway that serves TLS passes it nothing")
+var errUnguarded = reason.NotAllowed.New("the node is on loopback and checks no token, so a gateway that serves TLS passes it nothing")
 
 // trip is one call's way to a node and back, with the memory that it ties up.
 type trip struct {
@@ -98,17 +99,17 @@ func (t *trip) onLink(send func(*uplink.Conn) (sent bool, _ error)) error {
 
 // failure is the status of a call that got no answer. Only one that was never sent may look like a refusal.
 func (t *trip) failure(cause error, sent bool) error {
-	code := codes.Unavailable
+	why := reason.Unavailable
 	if errors.Is(cause, context.DeadlineExceeded) {
-		code = codes.DeadlineExceeded
+		why = reason.TimedOut
 	}
 	switch {
 	case sent:
-		return status.Errorf(code, "%s gave the gateway no answer, and the call may have taken effect: %v", t.node.ID, cause)
+		return why.Errorf("%s gave the gateway no answer, and the call may have taken effect: %v", t.node.ID, cause)
 	case errors.Is(cause, uplink.ErrFull):
 		return errBusy
 	}
-	return status.Errorf(code, "the gateway cannot reach %s: %v", t.node.ID, cause)
+	return why.Errorf("the gateway cannot reach %s: %v", t.node.ID, cause)
 }
 
 // head begins a request's headers.
@@ -154,14 +155,14 @@ func (t *trip) checkTopology(answer error) error {
 		return nil
 	}
 	t.g.Topology.Refresh()
-	return status.Errorf(codes.Unavailable, "the gateway and %s have different topologies for now (%s)", t.node.ID, status.Convert(answer).Message())
+	return reason.Unavailable.Errorf("the gateway and %s have different topologies for now (%s)", t.node.ID, status.Convert(answer).Message())
 }
 
 // Invoke makes one of the gateway's own gRPC calls, with the caller's token.
 func (t *trip) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) error {
 	body, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, prefixBytes, 512), request.(proto.Message))
 	if err != nil {
-		return status.Error(codes.InvalidArgument, err.Error())
+		return reason.InvalidRequest.New(err.Error())
 	}
 	binary.BigEndian.PutUint32(body[1:], uint32(len(body)-prefixBytes))
 	head := append(t.head(make(uplink.Fields, 0, usualFields), http.MethodPost, method), uplink.Field{Name: "content-type", Value: grpcType})
@@ -173,7 +174,7 @@ func (t *trip) Invoke(ctx context.Context, method string, request, reply any, _ 
 		return err
 	}
 	if len(response.Body) < prefixBytes || proto.Unmarshal(response.Body[prefixBytes:], reply.(proto.Message)) != nil {
-		return status.Errorf(codes.Internal, "the answer of %s cannot be read", t.node.ID)
+		return reason.Internal.Errorf("the answer of %s cannot be read", t.node.ID)
 	}
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/client"
 	"headroom/internal/core/call"
 	"headroom/internal/dating"
@@ -31,9 +32,9 @@ const (
 )
 
 var (
-	errNoIDLeft = status.Error(codes.FailedPrecondition, "the id has ended too often in the last minute")
-	errNotOwn   = status.Error(codes.FailedPrecondition, "the id is live for another owner")
-	errRaced    = status.Error(codes.Aborted, "another request has admitted the id meanwhile")
+	errNoIDLeft = reason.IDEnded.New("the id has ended too often in the last minute")
+	errNotOwn   = reason.ViewerDiffers.New("the id is live for another owner")
+	errRaced    = reason.Conflict.New("another request has admitted the id meanwhile")
 )
 
 type rejectedError struct{ *v1.Rejection }
@@ -43,7 +44,7 @@ func (e rejectedError) Error() string {
 }
 
 func (e rejectedError) GRPCStatus() *status.Status {
-	return status.New(codes.FailedPrecondition, e.Error())
+	return reason.ViewerRejected.Status(e.Error())
 }
 
 // viewer is one request at the gate. A player never releases, so its reservation is short, and lives by being asked about.
@@ -245,7 +246,7 @@ func (v *viewer) renew(ctx context.Context, live *v1.Reservation) error {
 	case live.Owner != v.owner:
 		return errNotOwn
 	case v.class != "" && live.Class != v.class:
-		return status.Errorf(codes.FailedPrecondition, "the id is live with the class %q, and a class cannot be changed", live.Class)
+		return reason.ViewerDiffers.Errorf("the id is live with the class %q, and a class cannot be changed", live.Class)
 	case v.kbps < live.Kbps:
 		return v.descend(ctx, live)
 	}

@@ -4,8 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	"headroom/api/reason"
 )
 
 const (
@@ -19,10 +18,10 @@ const (
 )
 
 // ErrHoldsTooMuch refuses a request, before it has had any effect, because a Holding is too much.
-var ErrHoldsTooMuch = status.Error(codes.ResourceExhausted, "too much is waiting in unfinished requests and unread responses; try again shortly, with fewer or smaller calls at once")
+var ErrHoldsTooMuch = reason.Overloaded.New("too much is waiting in unfinished requests and unread responses; try again shortly, with fewer or smaller calls at once")
 
 // errDropped takes the place of a response. Its code tells the caller that the call may have had its effect.
-var errDropped = status.Error(codes.Unavailable, "too many responses are not being read, so this one was dropped; repeat the call shortly")
+var errDropped = reason.Unavailable.New("too many responses are not being read, so this one was dropped; repeat the call shortly")
 
 // Memory counts the bytes that one party ties up in unfinished requests and unread responses. It leaves out
 // the last part of a grain of each holding.

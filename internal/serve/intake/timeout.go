@@ -6,8 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	"headroom/api/reason"
 )
 
 const timeoutLetters = "HMSmun"
@@ -15,7 +14,7 @@ const timeoutLetters = "HMSmun"
 var timeoutUnits = [len(timeoutLetters)]time.Duration{time.Hour, time.Minute, time.Second, time.Millisecond, time.Microsecond, time.Nanosecond}
 
 // ErrBadTimeout refuses a call whose timeout cannot be read, with the code that gRPC's own servers give.
-var ErrBadTimeout = status.Error(codes.Internal, `malformed grpc-timeout: it must be a whole number and one of the units H, M, S, m, u and n, as in "500m"`)
+var ErrBadTimeout = reason.Internal.New(`malformed grpc-timeout: it must be a whole number and one of the units H, M, S, m, u and n, as in "500m"`)
 
 // Deadline adds a timeout in gRPC's form to a time. It is zero for a timeout that is missing or endless.
 func Deadline(from time.Time, timeout string) (time.Time, error) {

@@ -3,9 +3,7 @@ package operator
 import (
 	"slices"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
+	"headroom/api/reason"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -27,7 +25,7 @@ func (s *Service) vetAlone(current, next *plan.Plan) error {
 	}
 	refusal := func(subject, change string) error {
 		name := nodeName(current, own.Node)
-		return status.Errorf(codes.FailedPrecondition, "%q cannot be %s while %q, the only node, is fenced, since its books may lack reservations; "+
+		return reason.Refused.Errorf("%q cannot be %s while %q, the only node, is fenced, since its books may lack reservations; "+
 			"'headroom status %s' says when the fence ends, and how to end it sooner", subject, change, name, topology.ShellWord(name))
 	}
 	for i := range next.Nodes {

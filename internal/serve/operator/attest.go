@@ -3,10 +3,8 @@ package operator
 import (
 	"context"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/core/codec"
 )
 
@@ -32,11 +30,11 @@ func (a *attestations) take(word topic, seen *diskBasis) (due bool, _ error) {
 		a.taken, a.last = a.taken+1, word
 		return true, nil
 	case seen.Process != a.process:
-		return false, status.Error(codes.FailedPrecondition, "it has restarted since the order was made; give it again if it still holds")
+		return false, reason.Refused.New("it has restarted since the order was made; give it again if it still holds")
 	case seen.Taken == a.taken-1 && word == a.last:
 		return false, nil
 	}
-	return false, status.Error(codes.FailedPrecondition, "it has been given another word about its disk since the order was made; give it again if it still holds")
+	return false, reason.Refused.New("it has been given another word about its disk since the order was made; give it again if it still holds")
 }
 
 func (s *Service) basisToAttest(ctx context.Context, edge string) (*v1.GetBasisResponse, error) {
@@ -85,7 +83,7 @@ var attestTopics = map[v1.Disk]topic{
 func (s *Service) Attest(ctx context.Context, r *v1.AttestRequest) (*v1.AttestResponse, error) {
 	topic, ok := attestTopics[r.Disk]
 	if !ok || topic == topicGiveUp && len(r.GiveUpBackups) == 0 {
-		return nil, status.Error(codes.InvalidArgument, "say what is attested of the disk, or which backups are given up")
+		return nil, reason.InvalidRequest.New("say what is attested of the disk, or which backups are given up")
 	}
 	q := question{Topic: topic, Fate: s.fate(r.NeverAgain)}
 	for _, name := range r.GiveUpBackups {
@@ -108,11 +106,11 @@ func (s *Service) attestOwnDisk(ctx context.Context, q question, author string) 
 	var changes []string
 	s.node.Do(func(c Core) {
 		if q.Topic == topicPutBack && c.RunEnded() {
-			err = status.Error(codes.Unavailable, "it is stopping, and can save no declaration; give it with --node-dir before the next start, or again after it")
+			err = reason.Unavailable.New("it is stopping, and can save no declaration; give it with --node-dir before the next start, or again after it")
 			return
 		}
 		if refusal := c.MayAttestDisk(q.Fate); q.Topic == topicIntact && refusal != nil {
-			err = status.Error(codes.FailedPrecondition, refusal.Error())
+			err = reason.Refused.New(refusal.Error())
 			return
 		}
 		var due bool
@@ -141,7 +139,7 @@ func (s *Service) attestOwnDisk(ctx context.Context, q question, author string) 
 		return err
 	}
 	if !s.awaitSaves(ctx) {
-		return status.Error(codes.Unavailable, "its disk has not saved the declaration; give it again, or with --node-dir before the next start")
+		return reason.Unavailable.New("its disk has not saved the declaration; give it again, or with --node-dir before the next start")
 	}
 	return nil
 }

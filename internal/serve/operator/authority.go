@@ -5,9 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
+	"headroom/api/reason"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -22,7 +20,7 @@ func WrongRole(token plan.Token, need plan.Role) error {
 	if need != plan.RoleAdmin {
 		roles += " or admin"
 	}
-	return status.Errorf(codes.PermissionDenied, "token %q has the role %s, and this call needs the role %s", token.Name, token.Role, roles)
+	return reason.WrongRole.Errorf("token %q has the role %s, and this call needs the role %s", token.Name, token.Role, roles)
 }
 
 // author checks the token of an order, and returns the name under which the change is logged.

@@ -5,9 +5,8 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
+	"headroom/api/reason"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -25,7 +24,7 @@ func (s *Service) askEdge(ctx context.Context, node unit.NodeID) (*view.Edge, er
 // checkSilentCopies fails while a node that does not answer may keep a copy of a log that is still needed. No silence shows that it does not.
 func (s *Service) checkSilentCopies(ctx context.Context, p *plan.Plan, node unit.NodeID, stewards []heard) error {
 	if owner, found := s.unbacked(ctx, p, node, mayRelyOn(p, node, stewards)); found {
-		return status.Errorf(codes.FailedPrecondition,
+		return reason.Refused.Errorf(
 			"%q does not answer, and may keep the last copy of the log of %q; start it, or if the disk of %[1]q is lost for good, add --disk-lost", p.Nodes[node].Name, p.Nodes[owner].Name)
 	}
 	return nil
@@ -34,11 +33,11 @@ func (s *Service) checkSilentCopies(ctx context.Context, p *plan.Plan, node unit
 // checkCopies fails while a node says that it keeps a copy of a log that is still needed.
 func (s *Service) checkCopies(ctx context.Context, p *plan.Plan, name string, e *view.Edge) error {
 	if e.Plan < p.Version { // It lists only the copies that its plan no longer asks for.
-		return status.Errorf(codes.FailedPrecondition, "%q has not taken up the newest topology", name)
+		return reason.Refused.Errorf("%q has not taken up the newest topology", name)
 	}
 	for _, owner := range e.FormerCopies {
 		if int(owner) < len(p.Nodes) && p.Nodes[owner].State != plan.Retired && !s.goesOnAlone(ctx, p, e.Node, owner) {
-			return status.Errorf(codes.FailedPrecondition,
+			return reason.Refused.Errorf(
 				"%q keeps a copy of the log of %q, until its new backups are complete or it is retired; they need room for its older events too", name, p.Nodes[owner].Name)
 		}
 	}

@@ -13,11 +13,9 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/core/call"
 	"headroom/internal/core/view"
 	"headroom/internal/host/fsync"
@@ -106,10 +104,10 @@ func (x *exports) refresh() {
 func (s *Service) HearOfExport(token string, r *v1.ReportExportRequest) (*v1.ReportExportResponse, error) {
 	cursor, err := call.ParseEventCursor(r.Cursor)
 	if err != nil || !isExportName(r.Name) {
-		return nil, status.Errorf(codes.InvalidArgument, "an export needs a name of up to %d bytes with no control character, and a cursor that the edge gave out", api.MaxExportNameBytes)
+		return nil, reason.InvalidRequest.Errorf("an export needs a name of up to %d bytes with no control character, and a cursor that the edge gave out", api.MaxExportNameBytes)
 	}
 	if r.Run != "" && !isExportName(r.Run) {
-		return nil, status.Errorf(codes.InvalidArgument, "an export's run may have up to %d bytes, and no control character", api.MaxExportNameBytes)
+		return nil, reason.InvalidRequest.Errorf("an export's run may have up to %d bytes, and no control character", api.MaxExportNameBytes)
 	}
 	p, id := s.node.Plan(), exportID(r.Name)
 	if token != "" {
@@ -127,7 +125,7 @@ func (s *Service) HearOfExport(token string, r *v1.ReportExportRequest) (*v1.Rep
 		s.exports.announce()
 	}
 	if id == furtherExports {
-		return nil, status.Errorf(codes.ResourceExhausted, "the edge has had %d other exports within a week, and keeps track of no more", mostExports)
+		return nil, reason.Overloaded.Errorf("the edge has had %d other exports within a week, and keeps track of no more", mostExports)
 	}
 	if err := s.lodgeExport(p, id); err != nil {
 		return nil, err
@@ -152,7 +150,7 @@ func (x *exports) note(id exportID, e export, earlierRuns []string) (notedAs exp
 	case e.Run == "":
 		e.Run = unnamedRun // It would not take another name, so the other must.
 	case !goesOnFrom(last), e.Run == last.Run && e.Attempt != 0 && e.Attempt <= last.Attempt:
-		return "", false, status.Error(codes.AlreadyExists, "another export has reported under this name, or this one's state has gone back")
+		return "", false, reason.NameInUse.New("another export has reported under this name, or this one's state has gone back")
 	}
 	for former, last := range x.known {
 		if former.name() != id.name() && former.token() == id.token() && goesOnFrom(last) {
@@ -201,7 +199,7 @@ func (x *exports) save() error {
 	case x.saving <- struct{}{}:
 		defer func() { <-x.saving }()
 	case <-time.After(savePatience):
-		return status.Error(codes.Unavailable, "the edge is saving another report; try again shortly")
+		return reason.Unavailable.New("the edge is saving another report; try again shortly")
 	}
 	x.mu.Lock()
 	known, err := maps.Clone(x.known), x.unread
@@ -218,7 +216,7 @@ func (x *exports) save() error {
 		err = fsync.WriteFile(x.file, text, 0o600)
 	}
 	if err != nil {
-		return status.Errorf(codes.Unavailable, "the edge cannot save the report: %v", err)
+		return reason.Unavailable.Errorf("the edge cannot save the report: %v", err)
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()

@@ -5,9 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
+	"headroom/api/reason"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
 )
@@ -32,7 +30,7 @@ func (s *Service) checkExports(ctx context.Context, p *plan.Plan, leaving heard,
 	}
 	silent := len(slices.DeleteFunc(append(others, leaving), func(h heard) bool { return h.err == nil }))
 	if 2*silent > len(others)+1 && !slices.Contains(abandoned, furtherExports) {
-		return status.Errorf(codes.FailedPrecondition,
+		return reason.Refused.Errorf(
 			"most of the nodes that keep the exports' names do not answer, so one may lack the last events of %q; start them, or give --abandon-export %s", node.Name, furtherExports)
 	}
 	awaited := strings.Join(awaitedExports(p, all, leaving.ExportsDone, abandoned), " and ")
@@ -40,10 +38,10 @@ func (s *Service) checkExports(ctx context.Context, p *plan.Plan, leaving heard,
 	case awaited == "":
 		return nil
 	case leaving.err != nil:
-		return status.Errorf(codes.FailedPrecondition,
+		return reason.Refused.Errorf(
 			"%q does not answer, and an export may lack its last events: %s; start it, or give them up with --disk-lost or --abandon-export", node.Name, awaited)
 	}
-	return status.Errorf(codes.FailedPrecondition, "an export lacks the last events of %q: %s; run it, or if it is no longer wanted, name it with --abandon-export", node.Name, awaited)
+	return reason.Refused.Errorf("an export lacks the last events of %q: %s; run it, or if it is no longer wanted, name it with --abandon-export", node.Name, awaited)
 }
 
 // awaitedExports returns words for a shell. Where tokens share a name, each is shown as TOKEN@NAME, and can be abandoned alone.

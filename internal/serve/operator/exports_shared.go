@@ -6,9 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
+	"headroom/api/reason"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
@@ -66,7 +64,7 @@ func (s *Service) lodgeExport(p *plan.Plan, id exportID) error {
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	replies, _ := s.askEach(context.Background(), p, others[:min(len(others), asked)], q) // Each question has its own time limit.
 	if len(others) > 0 && !slices.ContainsFunc(replies, func(h heard) bool { return h.err == nil }) {
-		return status.Error(codes.Unavailable, "the edge has saved the report, but reaches no other node, so the export's name would go with its disk")
+		return reason.Unavailable.New("the edge has saved the report, but reaches no other node, so the export's name would go with its disk")
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()

@@ -8,10 +8,8 @@ import (
 	"strconv"
 	"strings"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -71,7 +69,7 @@ func parseFenceName(name string) (unit.IncarnationID, error) {
 	}
 	n, err := strconv.ParseUint(name, 16, 64)
 	if err != nil {
-		return 0, status.Errorf(codes.InvalidArgument, "%.64q is not the name of a fence; GetEdge lists them", name)
+		return 0, reason.InvalidRequest.Errorf("%.64q is not the name of a fence; GetEdge lists them", name)
 	}
 	return unit.IncarnationID(n), nil
 }
@@ -150,7 +148,7 @@ func (s *Service) endOwnFences(ctx context.Context, q question, author string) e
 		err = c.EndFences(e.Saved.Incarnation, q.Fences, q.Fate)
 	})
 	if err != nil {
-		return status.Error(codes.FailedPrecondition, err.Error())
+		return reason.Refused.New(err.Error())
 	}
 	s.logChange(author, "end this edge's fence")
 	if q.NoWait {
@@ -166,7 +164,7 @@ func (s *Service) endOwnFences(ctx context.Context, q question, author string) e
 	case fencedSince(ordered, startName(&e)):
 		return errOrderVoid
 	case !ended:
-		return status.Error(codes.Unavailable, "some stewards have not ended their fences yet; the edge keeps asking them")
+		return reason.Unavailable.New("some stewards have not ended their fences yet; the edge keeps asking them")
 	}
 	return nil
 }
@@ -182,7 +180,7 @@ func fencesMeant(e *view.Edge, named []unit.IncarnationID) []unit.IncarnationID 
 	return meant
 }
 
-var errOrderVoid = status.Error(codes.FailedPrecondition, "it has been fenced again, which voids the order; run the command again")
+var errOrderVoid = reason.Refused.New("it has been fenced again, which voids the order; run the command again")
 
 // CheckEnded returns nil if an edge shows that it has carried out an order, and codes.Unavailable if it may yet.
 func CheckEnded(order *v1.EndFencesRequest, edge *v1.GetEdgeResponse) error {
@@ -191,9 +189,9 @@ func CheckEnded(order *v1.EndFencesRequest, edge *v1.GetEdgeResponse) error {
 	case fencedSince(order.Start, edge.Start):
 		return errOrderVoid
 	case strings.HasSuffix(edge.Start, fencesUnheard):
-		return status.Error(codes.Unavailable, "it has yet to hear from every steward whether the fences have ended")
+		return reason.Unavailable.New("it has yet to hear from every steward whether the fences have ended")
 	case slices.ContainsFunc(edge.Fences, ordered):
-		return status.Error(codes.Unavailable, "the order stands, but a steward has not carried it out yet. It needs a leader. After a refounding it also needs "+
+		return reason.Unavailable.New("the order stands, but a steward has not carried it out yet. It needs a leader. After a refounding it also needs " +
 			"an order for every edge that it awaits, which 'headroom status' names, and all that they keep must fit")
 	}
 	return nil

@@ -9,10 +9,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/core/codec"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/lineage"
@@ -72,7 +71,7 @@ func accountIn(books *view.Steward, id unit.NodeID) account {
 // a horizon, and ends an epoch only by emptying the account.
 func (a account) checkAgainst(p *plan.Plan, seen accountBasis) error {
 	if a.Run != seen.Run || a.held && (a.Generation != seen.Generation || a.Epoch != seen.Epoch || a.Horizon > seen.Horizon) {
-		return status.Errorf(codes.FailedPrecondition, "the account of edge %q with steward %q has changed since it was shown, so it may be running",
+		return reason.Refused.Errorf("the account of edge %q with steward %q has changed since it was shown, so it may be running",
 			nodeName(p, a.Node), p.Stewards[a.Steward].Name)
 	}
 	return nil
@@ -137,7 +136,7 @@ func (s *Service) Forfeit(ctx context.Context, r *v1.ForfeitRequest) (*v1.Forfei
 		return nil, err
 	}
 	if _, err := s.askWithin(ctx, unheardTimeout, id, question{Topic: topicEdge}); err == nil {
-		return nil, status.Errorf(codes.FailedPrecondition, "edge %q is running", r.Edge)
+		return nil, reason.Refused.Errorf("edge %q is running", r.Edge)
 	}
 	accounts, err := s.accountsOf(ctx, p, id)
 	if err != nil {
@@ -145,14 +144,14 @@ func (s *Service) Forfeit(ctx context.Context, r *v1.ForfeitRequest) (*v1.Forfei
 	}
 	now, confirmed := s.now()
 	if !confirmed && r.SilentSince != nil && len(r.Basis) == 0 {
-		return nil, status.Errorf(codes.Unavailable, "no peer confirms this node's clock, so it cannot tell whether edge %q has been silent since that time", r.Edge)
+		return nil, reason.Unavailable.Errorf("no peer confirms this node's clock, so it cannot tell whether edge %q has been silent since that time", r.Edge)
 	}
 	for _, a := range accounts {
 		if err := a.checkSilent(p, r, now); err != nil {
 			return nil, err
 		}
 		if err := disk.Fate(r.NeverAgain).Allows(a.standing.Leased); err != nil {
-			return nil, status.Error(codes.FailedPrecondition, err.Error())
+			return nil, reason.Refused.New(err.Error())
 		}
 	}
 	if err := s.orderForfeits(ctx, p, accounts, s.fate(r.NeverAgain)); err != nil {
@@ -214,9 +213,9 @@ func (a account) checkSilent(p *plan.Plan, r *v1.ForfeitRequest, now time.Time) 
 	}
 	switch {
 	case heard:
-		return status.Errorf(codes.FailedPrecondition, "steward %q has just heard from edge %q, so it is running", name, r.Edge)
+		return reason.Refused.Errorf("steward %q has just heard from edge %q, so it is running", name, r.Edge)
 	case err == nil && a.held && !e.Silent:
-		return status.Errorf(codes.Unavailable, "steward %q does not count edge %q as silent yet", name, r.Edge)
+		return reason.Unavailable.Errorf("steward %q does not count edge %q as silent yet", name, r.Edge)
 	}
 	return err
 }
@@ -238,7 +237,7 @@ func (s *Service) forfeit(ctx context.Context, q question, author string) error 
 		due = true
 		err := c.Forfeit(q.Steward, seen.Node, a.Epoch, q.Fate)
 		if errors.As(err, new(disk.LeaseError)) { // Any other refusal passes, and is tried again.
-			return status.Error(codes.FailedPrecondition, err.Error())
+			return reason.Refused.New(err.Error())
 		}
 		return err
 	})

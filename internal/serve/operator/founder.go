@@ -7,9 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
+	"headroom/api/reason"
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
@@ -35,7 +33,7 @@ func (s *Service) prepareRefoundings(ctx context.Context, current, next *plan.Pl
 			return err
 		}
 		if leader, ok := leaderAmong(all); ok {
-			return status.Errorf(codes.FailedPrecondition, "steward %q has a leader, %q, so it needs no refounding",
+			return reason.Refused.Errorf("steward %q has a leader, %q, so it needs no refounding",
 				current.Stewards[id].Name, nodeName(current, leader.from))
 		}
 		only := &plan.Plan{Stewards: make([]plan.Steward, id+1)}
@@ -119,7 +117,7 @@ func survivingKeys(p *plan.Plan, id unit.StewardID, all []heard) (most []ledger.
 func (s *Service) orderFounders(ctx context.Context, current *plan.Plan, order question) error {
 	founders := order.Plan.Stewards[order.Steward].Founders
 	if slices.ContainsFunc(founders, func(id unit.NodeID) bool { return int(id) >= len(current.Nodes) }) {
-		return status.Error(codes.InvalidArgument, "the plan refounds a steward on a node that the cluster does not have")
+		return reason.InvalidRequest.New("the plan refounds a steward on a node that the cluster does not have")
 	}
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
@@ -137,7 +135,7 @@ func (s *Service) orderFounders(ctx context.Context, current *plan.Plan, order q
 
 func (s *Service) takeOrder(q question) error {
 	if q.Plan == nil {
-		return status.Error(codes.InvalidArgument, "no plan was given")
+		return reason.InvalidRequest.New("no plan was given")
 	}
 	s.node.Do(func(c Core) {
 		c.TakeOrder(q.Plan)

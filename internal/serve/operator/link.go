@@ -5,10 +5,8 @@ import (
 	"context"
 	"slices"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
@@ -145,11 +143,11 @@ func (s *Service) GetLink(ctx context.Context, r *v1.GetLinkRequest) (*v1.GetLin
 		return nil, err
 	}
 	if len(h.Books.Links) == 0 {
-		return nil, status.Errorf(codes.Unavailable, "link %q is new, and its steward has not taken it up yet", r.Id)
+		return nil, reason.Unavailable.Errorf("link %q is new, and its steward has not taken it up yet", r.Id)
 	}
 	described := DescribeLinks(p, h.Books)
 	if len(described) == 0 {
-		return nil, status.Errorf(codes.NotFound, "link %q has been removed", r.Id)
+		return nil, reason.UnknownName.Errorf("link %q has been removed", r.Id)
 	}
 	out := &v1.GetLinkResponse{Link: described[0], Leader: nodeName(p, h.from), Limits: describeLimits(p, id, h.Books.Limits)}
 	for _, holder := range slices.Concat(h.Books.Links[0].Holders, h.Books.Links[0].Detours) {
@@ -164,9 +162,9 @@ func findLink(p *plan.Plan, name string) (unit.LinkID, error) {
 		return id, nil
 	}
 	if i := slices.IndexFunc(p.Links, func(l plan.Link) bool { return l.Was == name && name != "" && l.Capacity > 0 }); i >= 0 {
-		return 0, status.Errorf(codes.NotFound, "link %q has been renamed to %q", name, p.Links[i].Name)
+		return 0, reason.UnknownName.Errorf("link %q has been renamed to %q", name, p.Links[i].Name)
 	}
-	return 0, status.Errorf(codes.NotFound, "the cluster has no link %.128q", name)
+	return 0, reason.UnknownName.Errorf("the cluster has no link %.128q", name)
 }
 
 func describeLimits(p *plan.Plan, link unit.LinkID, books []view.Link) (limits []*v1.ClassLimit) {

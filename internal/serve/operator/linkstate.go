@@ -8,10 +8,8 @@ import (
 	"strings"
 	"sync"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -122,7 +120,7 @@ func (s *Service) declare(ctx context.Context, parts []linkOrder, given basis, d
 func (l linkBasis) present(c Core, steward unit.StewardID) (now linkBasis, down bool, _ error) {
 	p := c.Plan()
 	if int(l.Link) >= len(p.Links) || p.Links[l.Link].Name != l.Name || p.Links[l.Link].Reuses != l.Reuses || p.Links[l.Link].Steward != steward {
-		return l, false, status.Errorf(codes.Unavailable, "link %q is not the same link in version %d of the topology, which its steward follows", l.Name, p.Version)
+		return l, false, reason.Unavailable.Errorf("link %q is not the same link in version %d of the topology, which its steward follows", l.Name, p.Version)
 	}
 	state, err := c.LinkState(l.Link)
 	l.Generation, l.DeclaredAt = p.Stewards[steward].Generation, state.At
@@ -156,7 +154,7 @@ func (s *Service) setLinkState(ctx context.Context, q question, author string) e
 			case now == seen:
 				due = append(due, seen)
 			case down != q.Down:
-				return status.Errorf(codes.Aborted, "link %q has been declared otherwise, or its steward refounded, since this order was made; give it again if it still holds", seen.Name)
+				return reason.Conflict.Errorf("link %q has been declared otherwise, or its steward refounded, since this order was made; give it again if it still holds", seen.Name)
 			}
 		}
 		for _, l := range due {

@@ -5,11 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
@@ -23,7 +22,7 @@ type losses struct {
 // GetLosses implements that call of DirectoryService.
 func (s *Service) GetLosses(ctx context.Context, _ *v1.GetLossesRequest) (*v1.GetLossesResponse, error) {
 	if p := s.node.Plan(); p.MachinesOnly && !p.Nodes[s.node.Self()].StewardMachine {
-		return nil, status.Error(codes.FailedPrecondition, "only a steward machine can ask the stewards")
+		return nil, reason.Refused.New("only a steward machine can ask the stewards")
 	}
 	arrived := time.Now()
 	l := s.losses.get(time.Time{}, func() *losses { return s.findLosses(context.WithoutCancel(ctx)) })

@@ -4,9 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
+	"headroom/api/reason"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -41,7 +39,7 @@ func (s *Service) vetMemory(ctx context.Context, current, next *plan.Plan) error
 	for _, id := range growing {
 		if h := f.words[id]; f.presence[id] == answered && h.Edge.Memory > 0 {
 			if err := placement.CheckMemory(&next.Nodes[id], after[id], h.Edge.Memory); err != nil {
-				return status.Error(codes.FailedPrecondition, err.Error())
+				return reason.Refused.New(err.Error())
 			}
 		}
 	}

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/core/codec"
 	"headroom/internal/core/steward"
 	"headroom/internal/core/unit"
@@ -32,7 +32,7 @@ type basis struct {
 	Disk     *diskBasis     `pb:"4"`
 }
 
-var errWrongBasis = status.Error(codes.InvalidArgument, "the basis is not one for this order")
+var errWrongBasis = reason.InvalidRequest.New("the basis is not one for this order")
 
 // parseBasis returns the zero basis if a call gives none.
 func parseBasis(encoded []byte) (b basis, _ error) {
@@ -52,7 +52,7 @@ func (s *Service) GetBasis(ctx context.Context, r *v1.GetBasisRequest) (*v1.GetB
 	case len(r.Links) > 0:
 		return s.basisToDeclare(ctx, r.Links)
 	}
-	return nil, status.Error(codes.InvalidArgument, "say which order the basis is for")
+	return nil, reason.InvalidRequest.New("say which order the basis is for")
 }
 
 // order has one edge act on an admin's word.
@@ -92,7 +92,7 @@ func (s *Service) actAsLeader(ctx context.Context, id unit.StewardID, act func(C
 		}
 	})
 	if _, coded := status.FromError(err); !coded {
-		return status.Error(codes.Unavailable, err.Error())
+		return reason.Unavailable.New(err.Error())
 	}
 	if err != nil {
 		return err
@@ -103,7 +103,7 @@ func (s *Service) actAsLeader(ctx context.Context, id unit.StewardID, act func(C
 		return committed || deposed
 	})
 	if !committed {
-		return status.Errorf(codes.Unavailable, "steward %q has not committed it yet, but may still", s.node.Plan().Stewards[id].Name)
+		return reason.Unavailable.Errorf("steward %q has not committed it yet, but may still", s.node.Plan().Stewards[id].Name)
 	}
 	return nil
 }

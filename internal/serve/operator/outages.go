@@ -6,11 +6,10 @@ import (
 	"slices"
 	"sync"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
@@ -91,7 +90,7 @@ func (s *Service) ChangeOutages(ctx context.Context, r *v1.ChangeOutagesRequest)
 func (s *Service) routingTime() (unit.Time, error) {
 	now, confirmed := s.now()
 	if !confirmed {
-		return 0, status.Error(codes.Unavailable, "no peer confirms the clock of the node that orders changes, so it cannot tell which outages are in force")
+		return 0, reason.Unavailable.New("no peer confirms the clock of the node that orders changes, so it cannot tell which outages are in force")
 	}
 	return unit.TimeOf(now), nil
 }
@@ -104,7 +103,7 @@ func (s *Service) obeyOutages(ctx context.Context, orders []placement.OutageOrde
 		return nil, err
 	}
 	if len(given) > 0 && !slices.Equal(given, codec.Marshal(&seen)) {
-		return nil, status.Error(codes.Aborted, "another command, or a change of leader, came first")
+		return nil, reason.Conflict.New("another command, or a change of leader, came first")
 	}
 	now, err := s.routingTime()
 	if err != nil {
@@ -113,9 +112,9 @@ func (s *Service) obeyOutages(ctx context.Context, orders []placement.OutageOrde
 	next, refused, err := placement.OrderOutages(p, orders, author, now)
 	switch {
 	case err != nil:
-		return nil, status.Error(codes.FailedPrecondition, err.Error())
+		return nil, reason.Refused.New(err.Error())
 	case len(refused) == len(orders):
-		return nil, status.Error(codes.InvalidArgument, errors.Join(refused...).Error())
+		return nil, reason.InvalidRequest.New(errors.Join(refused...).Error())
 	}
 	if err := s.liftDeclarations(ctx, p, next); err != nil {
 		return nil, err
@@ -138,7 +137,7 @@ func (s *Service) obeyOutages(ctx context.Context, orders []placement.OutageOrde
 func (s *Service) commitRoutes(ctx context.Context, current, next *plan.Plan, seen outageBasis, author string) error {
 	s.copyCharges(ctx, current, next)
 	if err := placement.CheckSize(next); err != nil {
-		return status.Error(codes.FailedPrecondition, err.Error())
+		return reason.Refused.New(err.Error())
 	}
 	if err := s.commit(ctx, question{Plan: next, Basis: basis{Plan: &seen.Leader}}, author); err != nil {
 		return err
@@ -150,20 +149,20 @@ func (s *Service) commitRoutes(ctx context.Context, current, next *plan.Plan, se
 // ReadOutageOrders checks the orders of a call.
 func ReadOutageOrders(given []*v1.OutageOrder) (orders []placement.OutageOrder, _ error) {
 	if len(given) == 0 || len(given) > placement.MaxOutages {
-		return nil, status.Errorf(codes.InvalidArgument, "give from 1 to %d orders", placement.MaxOutages)
+		return nil, reason.InvalidRequest.Errorf("give from 1 to %d orders", placement.MaxOutages)
 	}
 	for _, o := range given {
 		from, fromFits := readTime(o.From)
 		until, untilFits := readTime(o.Until)
 		switch hold := o.Hold.AsDuration(); {
 		case !fromFits || !untilFits:
-			return nil, status.Errorf(codes.InvalidArgument, "an outage's times must be in the years %d to %d", firstYear, lastYear)
+			return nil, reason.InvalidRequest.Errorf("an outage's times must be in the years %d to %d", firstYear, lastYear)
 		case hold < 0 || hold > placement.MaxHold:
-			return nil, status.Errorf(codes.InvalidArgument, "hold must be from 0s to %v", placement.MaxHold)
+			return nil, reason.InvalidRequest.Errorf("hold must be from 0s to %v", placement.MaxHold)
 		case hold > 0 && (!o.End || o.Alarm == ""):
-			return nil, status.Error(codes.InvalidArgument, "hold is only for the end of an alarm")
+			return nil, reason.InvalidRequest.New("hold is only for the end of an alarm")
 		case o.End && until != 0:
-			return nil, status.Error(codes.InvalidArgument, "until is not for an order that ends an outage")
+			return nil, reason.InvalidRequest.New("until is not for an order that ends an outage")
 		default:
 			orders = append(orders, placement.OutageOrder{Name: o.Name, End: o.End, From: from, Until: until, Alarm: o.Alarm, Hold: hold})
 		}

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -65,7 +65,7 @@ func (s *Service) followDeclared(ctx context.Context, names []string, author str
 	}
 	next, refused, err := placement.OrderOutages(p, orders, author, now)
 	if err != nil {
-		return status.Error(codes.FailedPrecondition, err.Error())
+		return reason.Refused.New(err.Error())
 	}
 	if next != p {
 		err = s.commitRoutes(context.WithoutCancel(ctx), p, next, seen, author)

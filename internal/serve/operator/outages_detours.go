@@ -5,10 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
@@ -39,7 +37,7 @@ func (s *Service) encodedHolders(ctx context.Context, p *plan.Plan, numbers []ui
 	var stewards []unit.StewardID
 	for _, n := range slices.Compact(slices.Sorted(slices.Values(numbers))) {
 		if int(n) >= len(p.Stewards) {
-			return nil, status.Errorf(codes.InvalidArgument, "the cluster has no steward with the number %d", n)
+			return nil, reason.InvalidRequest.Errorf("the cluster has no steward with the number %d", n)
 		}
 		stewards = append(stewards, unit.StewardID(n))
 	}

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/codec"
 	"headroom/internal/core/node"
@@ -110,7 +110,7 @@ func (s *Service) arbiter(ctx context.Context) (heard, error) {
 		s.leaders.Store(plan.Arbiter, leader.from)
 		return leader, nil
 	}
-	return heard{}, status.Errorf(codes.Unavailable, "%s, and every change to the cluster needs it", status.Convert(err).Message())
+	return heard{}, reason.Unavailable.Errorf("%s, and every change to the cluster needs it", status.Convert(err).Message())
 }
 
 // sureArbiter is arbiter for a caller that must not take the word of a deposed leader.
@@ -152,7 +152,7 @@ func (s *Service) awaitPlan(ctx context.Context, wanted func(*plan.Plan) bool) b
 	return wanted(s.node.Plan())
 }
 
-var errOlderCommand = status.Errorf(codes.InvalidArgument, "this headroom command is older than the cluster; use %s, which the edges run", view.Release)
+var errOlderCommand = reason.InvalidRequest.Errorf("this headroom command is older than the cluster; use %s, which the edges run", view.Release)
 
 // ProposePlan implements AdminService.
 func (s *Service) ProposePlan(ctx context.Context, r *v1.ProposePlanRequest) (*v1.ProposePlanResponse, error) {
@@ -198,12 +198,12 @@ func (s *Service) readChange(encoded []byte, own *plan.Plan) (*wire.PlanChange, 
 	case len(encoded) == 0:
 		return nil, errOlderCommand // It has sent a whole plan.
 	case err != nil:
-		return nil, status.Errorf(codes.InvalidArgument, "the change cannot be read: %v", err)
+		return nil, reason.InvalidRequest.Errorf("the change cannot be read: %v", err)
 	case change.Head.Cluster != own.Cluster:
-		return nil, status.Error(codes.InvalidArgument, "the plan is not one of this cluster's")
+		return nil, reason.InvalidRequest.New("the plan is not one of this cluster's")
 	}
 	if err := plan.SupportedFeatures.Check(change.Head.Features); err != nil {
-		return nil, status.Errorf(codes.FailedPrecondition, "edge %q cannot take this plan: %v", nodeName(own, s.node.Self()), err)
+		return nil, reason.Refused.Errorf("edge %q cannot take this plan: %v", nodeName(own, s.node.Self()), err)
 	}
 	return change, nil
 }
@@ -221,20 +221,20 @@ func applyChange(current *plan.Plan, c *wire.PlanChange) (*plan.Plan, error) {
 		return &made, nil
 	}
 	if digest(current) != c.Before {
-		return nil, status.Error(codes.Aborted, "the change was made from another plan than the one in force, or from only a part of it")
+		return nil, reason.Conflict.New("the change was made from another plan than the one in force, or from only a part of it")
 	}
 	next, err := current.Apply(&c.Change, 0)
 	switch {
 	case err != nil:
-		return nil, status.Error(codes.InvalidArgument, err.Error())
+		return nil, reason.InvalidRequest.New(err.Error())
 	case digest(next) != c.After:
-		return nil, status.Error(codes.InvalidArgument, "the change does not give the plan that it names")
+		return nil, reason.InvalidRequest.New("the change does not give the plan that it names")
 	}
 	return next, nil
 }
 
 func cameFirst(p *plan.Plan) error {
-	return status.Errorf(codes.Aborted, "another change to the cluster came first: version %d, by token %q", p.Version, p.Author)
+	return reason.Conflict.Errorf("another change to the cluster came first: version %d, by token %q", p.Version, p.Author)
 }
 
 // commit runs on the node that can adopt the plan. The node's ProposePlan is the compare-and-swap; this adds the checks
@@ -242,7 +242,7 @@ func cameFirst(p *plan.Plan) error {
 func (s *Service) commit(ctx context.Context, q question, author string) error {
 	next := q.Plan
 	if next == nil {
-		return status.Error(codes.InvalidArgument, "no plan was given")
+		return reason.InvalidRequest.New("no plan was given")
 	}
 	// One at a time, or the next change could replace this one before it is seen to have won.
 	s.committing.Lock()
@@ -269,11 +269,11 @@ func (s *Service) commit(ctx context.Context, q question, author string) error {
 	dropped := s.watchProposal(current, next, term)
 	s.awaitPlan(ctx, func(p *plan.Plan) bool { return p.Version >= next.Version || dropped() })
 	if s.node.Plan().Version < next.Version {
-		return status.Error(codes.Unavailable, "the change is not committed yet, but may still be")
+		return reason.Unavailable.New("the change is not committed yet, but may still be")
 	}
 	if err := s.checkInForce(ctx, next); err != nil {
 		if s.node.Plan().Version > next.Version {
-			return status.Error(codes.Unavailable, "a later change hides whether this one was made")
+			return reason.Unavailable.New("a later change hides whether this one was made")
 		}
 		return err
 	}
@@ -284,16 +284,16 @@ func (s *Service) commit(ctx context.Context, q question, author string) error {
 func (s *Service) propose(current, next *plan.Plan, seen *planBasis) (term unit.Term, _ error) {
 	proposal, err := planlog.Propose(current, next)
 	if err != nil {
-		return 0, status.Error(codes.InvalidArgument, err.Error())
+		return 0, reason.InvalidRequest.New(err.Error())
 	}
 	s.node.Do(func(c Core) {
 		books, _ := c.Steward(plan.Arbiter, false)
 		if term = books.Term; seen != nil && *seen != (planBasis{books.Generation, books.Term, s.settled.Load()}) {
-			err = status.Error(codes.Aborted, "another command, or a change of leader, came first")
+			err = reason.Conflict.New("another command, or a change of leader, came first")
 		} else if err = c.Propose(proposal); errors.Is(err, node.ErrNotSigned) {
-			err = status.Errorf(codes.FailedPrecondition, "the change was not taken: %v", err)
+			err = reason.Refused.Errorf("the change was not taken: %v", err)
 		} else if err != nil {
-			err = status.Errorf(codes.Unavailable, "the change was not taken: %v", err)
+			err = reason.Unavailable.Errorf("the change was not taken: %v", err)
 		}
 	})
 	return term, err
@@ -307,7 +307,7 @@ func (s *Service) settle(ctx context.Context, p *plan.Plan) error {
 	s.settled.Add(1)
 	r, err := s.aboutStewardSurely(ctx, question{Topic: topicSure, Steward: plan.Arbiter})
 	if err == nil && r.Ordered.After(p.Rank()) {
-		return status.Errorf(codes.Aborted, "another change to the cluster came first: version %d", r.Ordered.Version)
+		return reason.Conflict.Errorf("another change to the cluster came first: version %d", r.Ordered.Version)
 	}
 	return err
 }
@@ -341,17 +341,17 @@ func (s *Service) logPlan(old, next *plan.Plan) {
 // vet refuses the changes that would harm a healthy cluster.
 func (s *Service) vet(ctx context.Context, current, next *plan.Plan, q question) error {
 	if next.Version != current.Version+1 && !carries(current, next) {
-		return status.Errorf(codes.Unavailable, "version %d of the plan cannot follow version %d", next.Version, current.Version)
+		return reason.Unavailable.Errorf("version %d of the plan cannot follow version %d", next.Version, current.Version)
 	}
 	if err := next.Follows(current); err != nil {
-		return status.Error(codes.InvalidArgument, err.Error())
+		return reason.InvalidRequest.New(err.Error())
 	}
 	sameKind := func(was, is plan.Node) bool { return was.StewardMachine == is.StewardMachine }
 	switch {
 	case next.Features < current.Features:
 		return errOlderCommand
 	case !slices.EqualFunc(current.Nodes, next.Nodes[:len(current.Nodes)], sameKind):
-		return status.Error(codes.InvalidArgument, "the plan moves a node between edges and stewards")
+		return reason.InvalidRequest.New("the plan moves a node between edges and stewards")
 	case carries(current, next):
 		return nil
 	}
@@ -397,7 +397,7 @@ func checkSupport(p *plan.Plan, wanted plan.Features, all []heard) error {
 		}
 	}
 	if len(lacking) > 0 {
-		return status.Errorf(codes.FailedPrecondition, "feature version %d needs every edge, and these do not answer or do not support it: %s",
+		return reason.Refused.Errorf("feature version %d needs every edge, and these do not answer or do not support it: %s",
 			wanted, placement.SomeOf(lacking))
 	}
 	return nil
@@ -406,7 +406,7 @@ func checkSupport(p *plan.Plan, wanted plan.Features, all []heard) error {
 // checkUnneeded fails unless every steward's leader says that it has nothing to do with a node, and nobody needs what is on its disk.
 func (s *Service) checkUnneeded(ctx context.Context, p *plan.Plan, node unit.NodeID, order question) error {
 	needed := func(format string, args ...any) error {
-		return status.Errorf(codes.FailedPrecondition, format, args...)
+		return reason.Refused.Errorf(format, args...)
 	}
 	name := p.Nodes[node].Name
 	if p.Nodes[node].State != plan.Draining {

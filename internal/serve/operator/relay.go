@@ -7,11 +7,10 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
@@ -31,7 +30,7 @@ func (s *Service) leavesToMachines(p *plan.Plan) bool {
 }
 
 func (s *Service) errNoMachine(p *plan.Plan) error {
-	return status.Errorf(codes.Unavailable, "edge %q leaves this to the steward machines, and none answers it; start one, on a new folder if need be", nodeName(p, s.node.Self()))
+	return reason.Unavailable.Errorf("edge %q leaves this to the steward machines, and none answers it; start one, on a new folder if need be", nodeName(p, s.node.Self()))
 }
 
 // Front returns one of the service's methods as callers are to get it. On an edge of a large fleet, a steward
@@ -124,7 +123,7 @@ func isStatus(method string) bool {
 // serveRelayed leaves the check for an admin's token to the node that acts on an order.
 func (s *Service) serveRelayed(ctx context.Context, q question) (reply, error) {
 	if q.Relayed == nil {
-		return reply{}, status.Error(codes.InvalidArgument, "no call was given")
+		return reply{}, reason.InvalidRequest.New("no call was given")
 	}
 	service := v1.StatusService_ServiceDesc
 	if !isStatus(q.Relayed.Method) {
@@ -134,7 +133,7 @@ func (s *Service) serveRelayed(ctx context.Context, q question) (reply, error) {
 	}
 	i := slices.IndexFunc(service.Methods, func(m grpc.MethodDesc) bool { return q.Relayed.Method == "/"+service.ServiceName+"/"+m.MethodName })
 	if i < 0 {
-		return reply{}, status.Errorf(codes.Unimplemented, "unknown method %.128q", q.Relayed.Method)
+		return reply{}, reason.NotSupported.Errorf("unknown method %.128q", q.Relayed.Method)
 	}
 	decode := func(request any) error { return proto.Unmarshal(q.Relayed.Request, request.(proto.Message)) }
 	answer, err := service.Methods[i].Handler(s, WithToken(ctx, q.Token), decode, nil)

@@ -5,9 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
+	"headroom/api/reason"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/commitlog"
 	"headroom/internal/core/plan"
@@ -35,7 +33,7 @@ func (s *Service) vetRevocations(ctx context.Context, current, next *plan.Plan) 
 	if len(away) == 0 || 2*(len(others)-len(away)) > len(voters) {
 		return nil
 	}
-	return status.Errorf(codes.FailedPrecondition, "nothing is revoked: steward %s, which orders all changes, has no majority without that node while these members do not answer or cannot save: %s; "+
+	return reason.Refused.Errorf("nothing is revoked: steward %s, which orders all changes, has no majority without that node while these members do not answer or cannot save: %s; "+
 		"bring them back, or give them new folders or retire them if they are lost, and run this again", current.Stewards[plan.Arbiter].Name, placement.SomeOf(nodeNames(current, away)))
 }
 

@@ -5,9 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
+	"headroom/api/reason"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
@@ -231,11 +229,11 @@ func (s *Service) askLeader(ctx context.Context, p *plan.Plan, q question) (hear
 }
 
 func (s *Service) noLeader(p *plan.Plan, id unit.StewardID) error {
-	return status.Errorf(codes.Unavailable, "steward %q has no leader that %q can reach", p.Stewards[id].Name, nodeName(p, s.node.Self()))
+	return reason.Unavailable.Errorf("steward %q has no leader that %q can reach", p.Stewards[id].Name, nodeName(p, s.node.Self()))
 }
 
 func errOutOfTime(unheard, of int) error {
-	return status.Errorf(codes.Unavailable, "time ran out before %d of the %d nodes had been heard out, so nothing is known of those", unheard, of)
+	return reason.Unavailable.Errorf("time ran out before %d of the %d nodes had been heard out, so nothing is known of those", unheard, of)
 }
 
 func sharers(p *plan.Plan, steward unit.StewardID) []unit.NodeID {

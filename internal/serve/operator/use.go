@@ -4,10 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/core/codec"
 	"headroom/internal/core/view"
 )
@@ -32,7 +30,7 @@ func (s *Service) uses(cursor int) (r reply, err error) {
 			return
 		}
 		if edge := c.Edge(); slices.Contains([]view.Stage{view.Judging, view.Restoring, view.Closed, view.Superseded}, edge.Stage) {
-			err = status.Errorf(codes.FailedPrecondition, "the edge cannot know what it has booked: it is waiting for %s", edge.Waiting)
+			err = reason.Refused.Errorf("the edge cannot know what it has booked: it is waiting for %s", edge.Waiting)
 		}
 	})
 	return r, err

@@ -3,9 +3,7 @@ package operator
 import (
 	"context"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
+	"headroom/api/reason"
 	"headroom/internal/core/plan"
 )
 
@@ -17,7 +15,7 @@ func (s *Service) wholePlan(ctx context.Context) (*plan.Plan, error) {
 		return p != nil
 	}
 	if p.Outline && !await(ctx, read) {
-		return nil, status.Errorf(codes.Unavailable, "edge %q cannot read the whole topology from its disk; ask a steward machine", nodeName(s.node.Plan(), s.node.Self()))
+		return nil, reason.Unavailable.Errorf("edge %q cannot read the whole topology from its disk; ask a steward machine", nodeName(s.node.Plan(), s.node.Self()))
 	}
 	return p, nil
 }

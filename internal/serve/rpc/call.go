@@ -5,21 +5,16 @@ import (
 	"container/list"
 	"context"
 	"errors"
-	"fmt"
-	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/net/http2"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/encoding/gzip"
-	"google.golang.org/grpc/status"
+
+	"headroom/internal/serve/message"
 )
 
 const (
 	contentType = "application/grpc"
-	// maxStatusBytes keeps an error's message within clients' limits on headers.
-	maxStatusBytes = 4096
 )
 
 // Call is one request and its response. The connection's lock guards the fields that change.
@@ -174,44 +169,15 @@ func (c *Call) writeEnd() {
 }
 
 func (c *Call) writeStatus() {
-	fields := make([]string, 0, 8)
+	fields := make([]string, 0, 10)
 	if !c.begun {
 		fields = append(fields, ":status", "200", "content-type", contentType)
 	}
 	if errors.Is(c.outcome, errEncoding) {
 		fields = append(fields, "grpc-accept-encoding", gzip.Name)
 	}
-	s, ok := status.FromError(c.outcome)
-	if !ok {
-		s = status.FromContextError(c.outcome)
-	}
-	fields = append(fields, "grpc-status", strconv.Itoa(int(s.Code())))
-	if s.Code() != codes.OK {
-		fields = append(fields, "grpc-message", escape(s.Message()))
-	}
-	c.conn.writeHeaders(c.id, true, fields...)
+	c.conn.writeHeaders(c.id, true, message.AppendStatus(fields, c.outcome)...)
 }
-
-// escape percent-encodes a status message, and no more of it than gRPC demands: Node's client
-// leaves escaped punctuation as it is.
-func escape(message string) string {
-	message = strings.ToValidUTF8(message[:min(len(message), maxStatusBytes)], "?")
-	message = strings.Trim(message, " ") // HTTP/2 forbids it at either end of a value
-	if !strings.ContainsFunc(message, needsEscape) {
-		return message
-	}
-	var escaped []byte
-	for _, b := range []byte(message) {
-		if needsEscape(rune(b)) {
-			escaped = fmt.Appendf(escaped, "%%%02X", b)
-		} else {
-			escaped = append(escaped, b)
-		}
-	}
-	return string(escaped)
-}
-
-func needsEscape(r rune) bool { return r < ' ' || r > '~' || r == '%' }
 
 // forget ends a call without a word to the client.
 func (c *Call) forget() {

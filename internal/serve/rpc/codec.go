@@ -6,11 +6,11 @@ import (
 	"io"
 	"slices"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/gzip"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"headroom/api/reason"
 )
 
 // prefixBytes come before each message: whether it is compressed, and its length.
@@ -39,7 +39,7 @@ func encode(out *bytes.Buffer, message any) (err error) {
 		b, err = proto.MarshalOptions{}.MarshalAppend(b, message.(proto.Message))
 	}
 	if err != nil {
-		return status.Errorf(codes.Internal, "the response cannot be encoded: %v", err)
+		return reason.Internal.Errorf("the response cannot be encoded: %v", err)
 	}
 	binary.BigEndian.PutUint32(b[1:], uint32(len(b)-prefixBytes))
 	out.Write(b)
@@ -59,7 +59,7 @@ func malformed(err error) error {
 	if err == nil {
 		return nil
 	}
-	return status.Errorf(codes.Internal, "the message cannot be decoded: %v", err)
+	return reason.Internal.Errorf("the message cannot be decoded: %v", err)
 }
 
 // firstMessage returns a message with its prefix, or nil if b does not hold a whole one yet.
@@ -70,7 +70,7 @@ func (s *Server) firstMessage(b []byte) ([]byte, error) {
 	size, limit := int64(binary.BigEndian.Uint32(b[1:])), int64(s.config.MaxMessageBytes)
 	switch {
 	case size > limit:
-		return nil, status.Errorf(codes.ResourceExhausted, "the message has %d bytes; the limit is %d", size, limit)
+		return nil, reason.TooLarge.Errorf("the message has %d bytes; the limit is %d", size, limit)
 	case size > int64(len(b)-prefixBytes):
 		return nil, nil
 	}
@@ -91,7 +91,7 @@ func (c *Call) unpack(prefixed []byte) ([]byte, error) {
 	}
 	limit := c.conn.server.config.MaxMessageBytes
 	if message, err = io.ReadAll(io.LimitReader(unzipped, int64(limit)+1)); len(message) > limit {
-		return nil, status.Errorf(codes.ResourceExhausted, "once decompressed, the message is over the limit of %d bytes", limit)
+		return nil, reason.TooLarge.Errorf("once decompressed, the message is over the limit of %d bytes", limit)
 	}
 	return message, malformed(err)
 }

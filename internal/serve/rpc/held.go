@@ -5,8 +5,8 @@ import (
 	"context"
 
 	"golang.org/x/net/http2"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+
+	"headroom/api/reason"
 )
 
 // Windows limit the memory of one call, but a connection may have thousands, each with most of a request
@@ -20,7 +20,7 @@ const (
 // stallLooks is how many times a connection looks for stalled calls within Config.Patience.
 const stallLooks = 3
 
-var errStalled = status.Error(codes.DeadlineExceeded, "the request did not arrive in time")
+var errStalled = reason.TimedOut.New("the request did not arrive in time")
 
 // checkResponse may have a large response dropped. A small request can ask for one, so that refusing
 // requests does not stop many connections from each leaving one unread. Streams are few, and are left alone.

@@ -7,18 +7,18 @@ import (
 	"strings"
 
 	"golang.org/x/net/http2"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/encoding/gzip"
-	"google.golang.org/grpc/status"
+
+	"headroom/api/reason"
 )
 
 var (
-	errNotPost     = status.Error(codes.Internal, "a gRPC call must be a POST")
-	errEncoding    = status.Error(codes.Unimplemented, "the only compression that is supported is gzip")
-	errFlagged     = status.Error(codes.Internal, "a message is marked as compressed, but the call names no compression")
-	errNotOne      = status.Error(codes.Internal, "a unary call takes exactly one message")
-	errCutShort    = status.Error(codes.Internal, "the request ends within a message")
-	errLongHeaders = status.Error(codes.ResourceExhausted, "the request's headers are too long")
+	errNotPost     = reason.Internal.New("a gRPC call must be a POST")
+	errEncoding    = reason.NotSupported.New("the only compression that is supported is gzip")
+	errFlagged     = reason.Internal.New("a message is marked as compressed, but the call names no compression")
+	errNotOne      = reason.Internal.New("a unary call takes exactly one message")
+	errCutShort    = reason.Internal.New("the request ends within a message")
+	errLongHeaders = reason.TooLarge.New("the request's headers are too long")
 )
 
 // isGRPC reports whether a content type is gRPC with protobuf messages.
@@ -56,7 +56,7 @@ func (c *conn) route(h *head, call *Call) (err error) {
 	case err != nil:
 		return err
 	case !known:
-		return status.Errorf(codes.Unimplemented, "unknown method %s", h.path)
+		return reason.NotSupported.Errorf("unknown method %s", h.path)
 	case m.quick != nil && h.last:
 		return errNotOne
 	}

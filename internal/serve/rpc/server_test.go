@@ -15,6 +15,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"headroom/internal/serve/message"
 )
 
 var bidirectional = &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
@@ -77,7 +79,7 @@ func TestErrorsReachTheCaller(t *testing.T) {
 		message                string
 	}{
 		{"/t/Fail", awkward, "", codes.NotFound, awkward},
-		{"/t/Fail", strings.Repeat("é", 20_000), "", codes.NotFound, strings.Repeat("é", maxStatusBytes/2)},
+		{"/t/Fail", strings.Repeat("é", 20_000), "", codes.NotFound, strings.Repeat("é", message.MaxStatusBytes/2)},
 		{"/t/Nothing", "", "", codes.Unimplemented, "unknown method /t/Nothing"},
 		{"/t/Nothing", "", "wrong", codes.Unauthenticated, "no"},
 		{"/t/Slow", "", "wrong", codes.Unauthenticated, "no"},
@@ -154,7 +156,7 @@ func TestHandlersEndWithTheirConnection(t *testing.T) {
 }
 
 func TestPunctuationIsNotEscaped(t *testing.T) {
-	if got := escape("a; b/c, 5% é\n "); got != "a; b/c, 5%25 %C3%A9%0A" {
+	if got := message.AppendStatus(nil, errors.New("a; b/c, 5% é\n "))[3]; got != "a; b/c, 5%25 %C3%A9%0A" {
 		t.Errorf("got %q", got)
 	}
 }

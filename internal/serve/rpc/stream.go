@@ -9,17 +9,16 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 
+	"headroom/api/reason"
 	"headroom/internal/serve/intake"
 )
 
 var (
-	errCancelled  = status.Error(codes.Canceled, "the call has ended")
-	errCutOff     = status.Error(codes.Unavailable, "the call was cut off, and may have taken effect")
-	errNoMetadata = status.Error(codes.Unimplemented, "responses carry no metadata")
+	errCancelled  = reason.Cancelled.New("the call has ended")
+	errCutOff     = reason.Unavailable.New("the call was cut off, and may have taken effect")
+	errNoMetadata = reason.NotSupported.New("responses carry no metadata")
 )
 
 // Stream is a call that has a goroutine. It is also the grpc.ServerStream that generated code

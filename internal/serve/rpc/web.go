@@ -3,26 +3,27 @@ package rpc
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"net/http"
 	"net/url"
 	"runtime/debug"
 	"strconv"
 	"strings"
 
-	"connectrpc.com/connect"
 	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"headroom/api/reason"
+	"headroom/internal/serve/message"
 )
 
 // This file serves web calls, which are the requests that are not gRPC, through an http.Handler.
 
 var (
-	errBadTarget = status.Error(codes.InvalidArgument, "the request's path is not valid")
-	errPanicked  = status.Error(codes.Internal, "the edge failed to serve the request")
+	errBadTarget = reason.InvalidRequest.New("the request's path is not valid")
+	errPanicked  = reason.Internal.New("the edge failed to serve the request")
 )
 
 // webHandler takes what it needs of h, which the next request overwrites.
@@ -231,6 +232,6 @@ func (c *Call) failWeb(err error) {
 	c.begun = true
 	c.conn.writeHeaders(c.id, false, ":status", strconv.Itoa(httpStatus), "content-type", "application/json")
 	body := newBuffer()
-	fmt.Fprintf(body, `{"code":"%s","message":%q}`, connect.Code(s.Code()), s.Message())
+	body.Write(message.ErrorJSON(err))
 	c.queue(body)
 }

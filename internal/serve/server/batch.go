@@ -8,12 +8,11 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
 	"headroom/internal/serve/intake"
@@ -36,9 +35,9 @@ type batch struct {
 func (c *caller) checkBatch(m *v1.BatchRequest) error {
 	switch n := len(m.Operations); {
 	case m.Atomic && n > api.MaxTenantAtomic && c.Tenant != unit.DefaultTenant:
-		return status.Errorf(codes.InvalidArgument, "the atomic batch has %d operations; a tenant's limit is %d", n, api.MaxTenantAtomic)
+		return reason.InvalidRequest.Errorf("the atomic batch has %d operations; a tenant's limit is %d", n, api.MaxTenantAtomic)
 	case n > api.MaxBatch:
-		return status.Errorf(codes.InvalidArgument, "the batch has %d operations; the limit is %d", n, api.MaxBatch)
+		return reason.InvalidRequest.Errorf("the batch has %d operations; the limit is %d", n, api.MaxBatch)
 	}
 	return nil
 }
@@ -82,7 +81,7 @@ func decodeConnectBatch(ctx context.Context, header http.Header, text *rpc.Encod
 	}
 	*text = nil
 	if err != nil {
-		return nil, status.Errorf(codes.InvalidArgument, "unmarshal message: %v", err)
+		return nil, reason.InvalidRequest.Errorf("unmarshal message: %v", err)
 	}
 	return m, nil
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"mime"
 	"net/http"
@@ -12,12 +11,11 @@ import (
 	"slices"
 	"strings"
 
-	"connectrpc.com/connect"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"headroom/api/reason"
 	"headroom/internal/serve/intake"
+	"headroom/internal/serve/message"
 	"headroom/internal/serve/rpc"
 )
 
@@ -33,7 +31,7 @@ var (
 )
 
 // Only HTTP/2 gets gRPC's status to the caller, who would otherwise see a call fail that had taken effect.
-var errNeedsHTTP2 = status.Error(codes.Unimplemented, "gRPC needs HTTP/2, and this call came over HTTP/1; have the proxy in between speak HTTP/2 to the edge")
+var errNeedsHTTP2 = reason.NotSupported.New("gRPC needs HTTP/2, and this call came over HTTP/1; have the proxy in between speak HTTP/2 to the edge")
 
 // acceptType refuses a request whose content type is not among those given. Connect would too, but with
 // an empty body. It drops the parameters that Connect does not know, as JSON is UTF-8 whatever they say.
@@ -48,12 +46,11 @@ func acceptType(w http.ResponseWriter, r *http.Request, types []string, advice s
 	case !slices.Contains(types, mediaType):
 		w.Header().Set("Content-Type", jsonType)
 		w.WriteHeader(http.StatusUnsupportedMediaType)
-		fmt.Fprintf(w, `{"code":"invalid_argument","message":%q}`, advice)
+		_, _ = w.Write(message.ErrorJSON(reason.InvalidRequest.New(advice))) // It fails only if the caller has gone.
 	case r.ProtoMajor < 2 && slices.Contains(grpcTypes, mediaType):
 		// The status goes among the headers, as in any gRPC response that has no message.
 		w.Header().Set("Content-Type", mediaType)
-		w.Header().Set("Grpc-Status", fmt.Sprint(int(status.Code(errNeedsHTTP2))))
-		w.Header().Set("Grpc-Message", status.Convert(errNeedsHTTP2).Message())
+		message.SetStatus(w.Header(), errNeedsHTTP2)
 	default:
 		return true
 	}
@@ -66,7 +63,7 @@ func limitBody(w http.ResponseWriter, r *http.Request, maxBytes int) bool {
 	const prefixBytes = 5 // These come before a message in gRPC.
 	limit := int64(maxBytes + prefixBytes)
 	if r.ContentLength > limit {
-		refuse(w, r, status.Errorf(codes.ResourceExhausted, "the message has %d bytes; the limit is %d", r.ContentLength, maxBytes))
+		refuse(w, r, reason.TooLarge.Errorf("the message has %d bytes; the limit is %d", r.ContentLength, maxBytes))
 		return false
 	}
 	r.Body = http.MaxBytesReader(w, r.Body, limit)
@@ -86,12 +83,12 @@ type countedBody struct {
 // smaller ones behind as garbage.
 const bodyWeight = 4
 
-var errLateBody = connect.NewError(connect.CodeDeadlineExceeded, errors.New("the request did not arrive in time"))
+var errLateBody = message.ConnectError(reason.TimedOut.New("the request did not arrive in time"))
 
 func (b *countedBody) count(total int) {
 	if total > b.counted {
 		b.held.Add(bodyWeight * (total - b.counted))
-		b.counted, b.err = total, connectError(b.held.Check())
+		b.counted, b.err = total, message.ConnectError(b.held.Check())
 	}
 }
 

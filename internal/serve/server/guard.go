@@ -11,12 +11,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/host/pki"
@@ -25,19 +25,19 @@ import (
 )
 
 var (
-	errNoToken     = status.Error(codes.Unauthenticated, `this edge needs a token, such as the client token, as "Authorization: Bearer TOKEN"`)
-	errWrongToken  = status.Error(codes.Unauthenticated, "the token is not one of this cluster's, or it has been revoked")
-	errCrossOrigin = status.Error(codes.PermissionDenied, "web pages from other origins may not call this API")
-	errForeignHost = status.Error(codes.PermissionDenied, "this edge has no TLS, so it answers only to localhost or a loopback address")
+	errNoToken     = reason.BadToken.New(`this edge needs a token, such as the client token, as "Authorization: Bearer TOKEN"`)
+	errWrongToken  = reason.BadToken.New("the token is not one of this cluster's, or it has been revoked")
+	errCrossOrigin = reason.NotAllowed.New("web pages from other origins may not call this API")
+	errForeignHost = reason.NotAllowed.New("this edge has no TLS, so it answers only to localhost or a loopback address")
 )
 
 // unsureOfToken leads with the edge's problem, if it has one, since that is what to mend. The health page tells it to anybody.
 func unsureOfToken(problem string) error {
 	if problem == "" {
-		return status.Error(codes.Unavailable, "the edge has yet to hear that its plan is the current one, so it cannot know whether the token has been revoked; "+
+		return reason.Unavailable.New("the edge has yet to hear that its plan is the current one, so it cannot know whether the token has been revoked; " +
 			"if it is a steward machine and all of those have lost their disks or been put back, give it a folder from 'headroom cert issue'")
 	}
-	return status.Error(codes.Unavailable, "the edge cannot yet tell who may call it, and reports: "+problem)
+	return reason.Unavailable.New("the edge cannot yet tell who may call it, and reports: " + problem)
 }
 
 // roleFor returns the role that a call needs, by the path of its URL. A method that is added to
@@ -218,7 +218,7 @@ func (g *guard) check(ctx context.Context, path, authorization string) (*caller,
 	case allowed:
 		err = unsureOfToken(news.problem)
 	case who.Tenant != unit.DefaultTenant:
-		err = status.Errorf(codes.PermissionDenied, "the token %q belongs to the tenant %q, so it reaches only that tenant's reservations", who.Name, who.Tenant)
+		err = reason.NotAllowed.Errorf("the token %q belongs to the tenant %q, so it reaches only that tenant's reservations", who.Name, who.Tenant)
 	case g.hasToken(who):
 		err = operator.WrongRole(who.Token, need)
 	case mayBeNew:

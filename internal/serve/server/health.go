@@ -8,11 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/view"
 	"headroom/internal/serve/operator"
@@ -92,7 +92,7 @@ func isKnownService(name string) bool {
 
 func (h *health) Check(_ context.Context, r *healthpb.HealthCheckRequest) (*healthpb.HealthCheckResponse, error) {
 	if !isKnownService(r.Service) {
-		return nil, status.Error(codes.NotFound, "unknown service")
+		return nil, reason.UnknownName.New("unknown service")
 	}
 	return &healthpb.HealthCheckResponse{Status: h.status()}, nil
 }
@@ -112,7 +112,7 @@ func (h *health) Watch(r *healthpb.HealthCheckRequest, stream healthpb.Health_Wa
 	}
 	defer watchers.Add(-1)
 	if watchers.Add(1) > maxHealthWatchers {
-		return status.Errorf(codes.ResourceExhausted, "the edge has %d watchers of its health, which is the limit", maxHealthWatchers)
+		return reason.Overloaded.Errorf("the edge has %d watchers of its health, which is the limit", maxHealthWatchers)
 	}
 	known, last := isKnownService(r.Service), healthpb.HealthCheckResponse_UNKNOWN
 	r.Reset() // A stranger's request may be large.

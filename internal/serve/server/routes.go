@@ -3,16 +3,14 @@ package server
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 	"net/http"
 
 	"connectrpc.com/connect"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/message"
 	"headroom/internal/serve/operator"
@@ -108,7 +106,7 @@ func unary[Q, A any](name string, method func(context.Context, *Q) (*A, error), 
 	handler := connect.NewUnaryHandlerSimple(name,
 		func(ctx context.Context, request *Q) (*A, error) {
 			answer, err := method(ctx, request)
-			return answer, connectError(err)
+			return answer, message.ConnectError(err)
 		},
 		codecs, rpc.ReadLimit(maxBytes),
 	)
@@ -157,13 +155,13 @@ func (s connectStream) send(batches []*batch) error {
 func connectBatchStream(a *admission) http.Handler {
 	handler := connect.NewBidiStreamHandler(v1.AdmissionService_BatchStream_FullMethodName,
 		func(ctx context.Context, s *connect.BidiStream[rpc.Encoded, rpc.Encoded]) error {
-			return connectError(a.serveStream(connectStream{s, ctx}))
+			return message.ConnectError(a.serveStream(connectStream{s, ctx}))
 		},
 		encodedOptions, rpc.ReadLimit(api.MaxMessageBytes),
 	)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.ProtoMajor < 2 {
-			refuse(w, r, status.Error(codes.Unimplemented, "BatchStream needs HTTP/2; over HTTP/1.1, call Batch"))
+			refuse(w, r, reason.NotSupported.New("BatchStream needs HTTP/2; over HTTP/1.1, call Batch"))
 			return
 		}
 		streaming(handler, "Batch").ServeHTTP(w, r)
@@ -173,7 +171,7 @@ func connectBatchStream(a *admission) http.Handler {
 func connectWatch(a *admission) http.Handler {
 	return streaming(connect.NewServerStreamHandler(v1.AdmissionService_WatchEvents_FullMethodName,
 		func(ctx context.Context, r *connect.Request[v1.ListEventsRequest], s *connect.ServerStream[rpc.Encoded]) error {
-			return connectError(a.watchEvents(ctx, r.Header(), r.Msg, s.Send))
+			return message.ConnectError(a.watchEvents(ctx, r.Header(), r.Msg, s.Send))
 		},
 		encodedOptions, rpc.ReadLimit(maxProbeBytes),
 	), "ListEvents")
@@ -189,15 +187,4 @@ func streaming(handler http.Handler, unaryMethod string) http.Handler {
 	})
 }
 
-// connectError converts a gRPC status, or nil. The two protocols number their codes alike.
-func connectError(err error) error {
-	if _, own := errors.AsType[*connect.Error](err); own || err == nil {
-		return err
-	}
-	s := status.Convert(err)
-	return connect.NewError(connect.Code(s.Code()), errors.New(s.Message()))
-}
-
-func refuse(w http.ResponseWriter, r *http.Request, err error) {
-	message.WriteError(w, r, connectError(err))
-}
+func refuse(w http.ResponseWriter, r *http.Request, err error) { message.WriteError(w, r, err) }

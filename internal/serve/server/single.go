@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"headroom/api/reason"
 	"headroom/internal/core/call"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/message"
@@ -84,7 +84,7 @@ func (a *admission) await(ctx context.Context, s *single) (*call.Answer, error) 
 // cutShort is the error of a call whose context has ended. A caller that still listens did not cancel it: a stop of the server did.
 func cutShort(ctx context.Context) error {
 	if errors.Is(ctx.Err(), context.Canceled) {
-		return status.Error(codes.Unavailable, "the call was cut short before the edge had answered, and may have taken effect")
+		return reason.Unavailable.New("the call was cut short before the edge had answered, and may have taken effect")
 	}
 	return status.FromContextError(ctx.Err()).Err()
 }
@@ -102,7 +102,7 @@ func wait(ctx context.Context, event <-chan struct{}) error {
 // decode reads a gRPC request that has lists of messages.
 func decode(text []byte, m any) error {
 	if err := message.CheckWire(text, m.(proto.Message)); err != nil {
-		return status.Error(codes.InvalidArgument, err.Error())
+		return reason.InvalidRequest.New(err.Error())
 	}
 	return rpc.Decode(text, m)
 }

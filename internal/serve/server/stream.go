@@ -7,11 +7,9 @@ import (
 	"io"
 	"sync"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/serve/intake"
@@ -33,7 +31,7 @@ const (
 
 func takeStream(places *intake.Share) error {
 	if taken := places.Take(1); !taken {
-		return status.Errorf(codes.ResourceExhausted, "the edge has its limit of %d streams open for this caller", places.Held())
+		return reason.Overloaded.Errorf("the edge has its limit of %d streams open for this caller", places.Held())
 	}
 	return nil
 }
