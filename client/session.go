@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/core/call"
 )
 
@@ -22,7 +23,7 @@ var (
 	ErrReleased = errors.New("the session has released its reservation")
 )
 
-var errAnothers = status.Error(codes.NotFound, "the revision is not one of this session's reservation")
+var errAnothers = reason.NotLive.New("the revision is not one of this session's reservation")
 
 // Session keeps one reservation live until Release. It renews the reservation for its ttl whenever
 // about a third of that has passed. If the edge has lost the reservation or a change to it with its

@@ -5,10 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/core/plan"
 )
 
@@ -25,7 +23,7 @@ type Identity interface {
 func (s *Service) RenewCertificate(ctx context.Context, r *v1.RenewCertificateRequest) (*v1.RenewCertificateResponse, error) {
 	p := s.node.Plan()
 	if !p.Allows(plan.GrowthFeatures) {
-		return nil, status.Error(codes.FailedPrecondition, "nodes pass certificates on only after 'headroom finish-upgrade'")
+		return nil, reason.Refused.New("nodes pass certificates on only after 'headroom finish-upgrade'")
 	}
 	id, err := findNode(p, r.Node)
 	if err != nil {
@@ -41,7 +39,7 @@ func (s *Service) RenewCertificate(ctx context.Context, r *v1.RenewCertificateRe
 func (s *Service) renewOwnCertificate(q question, author string) (reply, error) {
 	if len(q.Sealed) > 0 {
 		if err := s.Identity.Renew(q.Sealed); err != nil {
-			return reply{}, status.Error(codes.FailedPrecondition, err.Error())
+			return reply{}, reason.Refused.New(err.Error())
 		}
 		s.logChange(author, "renew this node's certificate")
 	}

@@ -10,10 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/ledger"
@@ -73,7 +71,7 @@ type Core interface {
 }
 
 // ErrNotAdmin refuses an admin call.
-var ErrNotAdmin = status.Error(codes.Unauthenticated, `this call needs the admin token, as "Authorization: Bearer TOKEN"`)
+var ErrNotAdmin = reason.NeedsAdminToken.New(`this call needs the admin token, as "Authorization: Bearer TOKEN"`)
 
 // Service is StatusService and AdminService.
 type Service struct {
@@ -141,10 +139,10 @@ func (s *Service) logChange(author, change string) {
 func findNode(p *plan.Plan, name string) (unit.NodeID, error) {
 	id, ok := placement.NodeNamed(p, name)
 	if !ok {
-		return 0, status.Errorf(codes.NotFound, "the cluster has no edge %.128q", name)
+		return 0, reason.UnknownName.Errorf("the cluster has no edge %.128q", name)
 	}
 	if p.Nodes[id].State == plan.Retired {
-		return 0, status.Errorf(codes.NotFound, "edge %q is retired", name)
+		return 0, reason.UnknownName.Errorf("edge %q is retired", name)
 	}
 	return id, nil
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"headroom/api/reason"
 	"headroom/internal/core/codec"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/ledger"
@@ -120,6 +121,8 @@ type reply struct {
 
 	Down []string `pb:"80" since:"8"` // Of the links that were asked about.
 
+	Reason string `pb:"95" since:"8"` // That of the error.
+
 	Certificate []byte `pb:"130" since:"8"`
 }
 
@@ -165,9 +168,9 @@ func (s *Service) ask(ctx context.Context, to unit.NodeID, q question) (reply, e
 	}
 	heedReply(s.node.Plan(), to, &r)
 	if r.Code == codes.OK && !r.answers(q) {
-		return r, status.Errorf(codes.Internal, "edge %q sent an incomplete reply", nodeName(s.node.Plan(), to))
+		return r, reason.Internal.Errorf("edge %q sent an incomplete reply", nodeName(s.node.Plan(), to))
 	}
-	return r, status.Error(r.Code, r.Message)
+	return r, reason.Read(r.Code, r.Reason, r.Message).New(r.Message)
 }
 
 // readReply passes over what a later release has added, except in a plan, from which a command makes the next.
@@ -193,7 +196,7 @@ func (u unanswered) Error() string {
 	return fmt.Sprintf("edge %q does not answer: %v", u.node, u.cause)
 }
 func (u unanswered) Unwrap() error              { return u.cause }
-func (u unanswered) GRPCStatus() *status.Status { return status.New(codes.Unavailable, u.Error()) }
+func (u unanswered) GRPCStatus() *status.Status { return reason.Unavailable.Status(u.Error()) }
 
 // askWithin gives a node some time to answer, and gives it that again if it was spent waiting for a name server.
 func (s *Service) askWithin(ctx context.Context, patience time.Duration, to unit.NodeID, q question) (reply, error) {
@@ -237,7 +240,10 @@ func (s *Service) ServePeer(ctx context.Context, from unit.NodeID, encoded []byt
 	heedQuestion(s.node.Plan(), from, &q)
 	r, err := s.answer(ctx, q)
 	if err != nil {
-		r = reply{Code: status.Code(err), Message: status.Convert(err).Message()}
+		why, text := reason.Split(err)
+		if r = (reply{Code: why.Code(), Message: text}); s.node.Plan().Allows(plan.GrowthFeatures) {
+			r.Reason = why.String()
+		}
 	}
 	if !isMachine(s.node.Plan(), from) {
 		r.Keys = nil
@@ -262,7 +268,7 @@ func (s *Service) answer(ctx context.Context, q question) (reply, error) {
 		return reply{Basis: s.ownDiskBasis()}, nil
 	case topicSaved:
 		if !s.awaitSaves(ctx) {
-			return reply{}, status.Error(codes.Unavailable, "its disk is not saving")
+			return reply{}, reason.Unavailable.New("its disk is not saving")
 		}
 		return reply{}, nil
 	case topicEdge:
@@ -273,7 +279,7 @@ func (s *Service) answer(ctx context.Context, q question) (reply, error) {
 		return s.uses(q.Cursor)
 	case topicPlan:
 		if !s.awaitPlan(ctx, func(p *plan.Plan) bool { return !q.Rank.After(p.Rank()) }) {
-			return reply{}, status.Errorf(codes.Unavailable, "edge %q has not saved version %d of the plan yet", nodeName(s.node.Plan(), s.node.Self()), q.Rank.Version)
+			return reply{}, reason.Unavailable.Errorf("edge %q has not saved version %d of the plan yet", nodeName(s.node.Plan(), s.node.Self()), q.Rank.Version)
 		}
 		p, err := s.wholePlan(ctx)
 		return reply{Plan: p}, err
@@ -312,7 +318,7 @@ func (s *Service) obey(ctx context.Context, q question, author string) error {
 	case topicIntact, topicReplicasIntact, topicPutBack, topicGiveUp:
 		return s.attestOwnDisk(ctx, q, author)
 	default:
-		return status.Errorf(codes.Unimplemented, "unknown question %d", q.Topic)
+		return reason.NotSupported.Errorf("unknown question %d", q.Topic)
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"headroom/internal/host/pki"
 	"headroom/internal/serve/http1"
 	"headroom/internal/serve/intake"
+	"headroom/internal/serve/message"
 	"headroom/internal/serve/metrics"
 	"headroom/internal/serve/operator"
 	"headroom/internal/serve/page"
@@ -92,7 +93,7 @@ func New(c Config) (*Server, error) {
 	admission.rejections = newRejections(limits.rejections)
 	health := &health{backend: c.Backend, guard: guard, stopping: s.stopping}
 	routes := routes{http.NewServeMux(), guard, shortcuts{guard, map[string]shortcut{}}}
-	web := inStints(guard.againstBrowsers(routes.mux))
+	web := inStints(guard.againstBrowsers(message.WithReasons(routes.mux)))
 
 	s.http2 = rpc.NewServer(rpc.Config{
 		Guard:           guard.admit,
