@@ -6,16 +6,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/core/call"
 	"headroom/internal/serve/metrics"
 	"headroom/internal/serve/rpc"
 )
 
-var errStopping = status.Error(codes.Unavailable, "the edge is stopping")
+var errStopping = reason.Unavailable.New("the edge is stopping")
 
 // admission is AdmissionService, behind both gRPC and JSON.
 type admission struct {

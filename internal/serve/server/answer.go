@@ -4,12 +4,11 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 )
@@ -17,20 +16,20 @@ import (
 // maxCauseBytes keeps an error that quotes a long path within gRPC's limit on headers.
 const maxCauseBytes = 1024
 
-var errorCodes = [call.Outcomes]codes.Code{
-	call.Invalid:     codes.InvalidArgument,
-	call.Exists:      codes.AlreadyExists,
-	call.Ended:       codes.FailedPrecondition,
-	call.Frozen:      codes.FailedPrecondition,
-	call.NotFound:    codes.NotFound,
-	call.MaybeLost:   codes.DataLoss,
-	call.Unavailable: codes.Unavailable,
-	call.Overloaded:  codes.ResourceExhausted,
-	call.OutOfRange:  codes.OutOfRange,
-	call.Outdated:    codes.Aborted,
-	call.Denied:      codes.PermissionDenied,
-	call.Aborted:     codes.Aborted,
-	call.Unsupported: codes.Unimplemented,
+var failures = [call.Outcomes]reason.Reason{
+	call.Invalid:     reason.InvalidRequest,
+	call.Exists:      reason.IDInUse,
+	call.Ended:       reason.IDEnded,
+	call.Frozen:      reason.LinkLeft,
+	call.NotFound:    reason.NotLive,
+	call.MaybeLost:   reason.MaybeLost,
+	call.Unavailable: reason.Unavailable,
+	call.Overloaded:  reason.Overloaded,
+	call.OutOfRange:  reason.EventsGone,
+	call.Outdated:    reason.RevisionMoved,
+	call.Denied:      reason.NotAllowed,
+	call.Aborted:     reason.BatchFailed,
+	call.Unsupported: reason.UpgradeUnfinished,
 }
 
 var reasons = [...]v1.Reason{
@@ -78,11 +77,16 @@ func answerError(a *call.Answer) error {
 	if !failed(a) {
 		return nil
 	}
-	return status.Error(errorCodes[a.Outcome], cause(a))
+	return whyFailed(a).New(cause(a))
+}
+
+func whyFailed(a *call.Answer) reason.Reason {
+	return failures[a.Outcome]
 }
 
 func errorMessage(a *call.Answer) *v1.Error {
-	return &v1.Error{Code: uint32(errorCodes[a.Outcome]), Message: cause(a)}
+	why := whyFailed(a)
+	return &v1.Error{Code: uint32(why.Code()), Message: cause(a), Reason: why.String()}
 }
 
 // shown holds the messages that show a reservation, so that they take one allocation.

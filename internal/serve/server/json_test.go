@@ -1,12 +1,16 @@
 package server
 
 import (
+	"encoding/base64"
 	"encoding/json"
 	"net/http"
 	"reflect"
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/protobuf/proto"
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
@@ -151,13 +155,15 @@ func TestBadRequestsNameTheirCause(t *testing.T) {
 
 func TestOutcomesBecomeCodes(t *testing.T) {
 	f := start(t, Config{})
-	for outcome, code := range map[call.Outcome]string{
-		call.Invalid: "invalid_argument", call.Exists: "already_exists", call.Ended: "failed_precondition",
-		call.Frozen: "failed_precondition", call.NotFound: "not_found", call.MaybeLost: "data_loss",
-		call.Unavailable: "unavailable", call.Overloaded: "resource_exhausted", call.OutOfRange: "out_of_range",
+	for outcome, want := range map[call.Outcome][2]string{
+		call.Invalid: {"invalid_argument", "INVALID_REQUEST"}, call.Exists: {"already_exists", "ID_IN_USE"}, call.Ended: {"failed_precondition", "ID_ENDED"},
+		call.Frozen: {"failed_precondition", "LINK_LEFT"}, call.NotFound: {"not_found", "NOT_LIVE"}, call.MaybeLost: {"data_loss", "MAYBE_LOST"},
+		call.Unavailable: {"unavailable", "UNAVAILABLE"}, call.Overloaded: {"resource_exhausted", "OVERLOADED"}, call.OutOfRange: {"out_of_range", "EVENTS_GONE"},
 	} {
 		f.node.answerWith(func(call.Request) call.Answer { return call.Answer{Outcome: outcome, Cause: "why"} })
 		_, body := f.post("Get", `{"id":"r1"}`)
-		sameJSON(t, body, `{"code":"`+code+`","message":"why"}`)
+		info, _ := proto.Marshal(&errdetails.ErrorInfo{Reason: want[1], Domain: "headroom"})
+		sameJSON(t, body, `{"code":"`+want[0]+`","message":"why","details":[{"type":"google.rpc.ErrorInfo","value":"`+base64.RawStdEncoding.EncodeToString(info)+
+			`","debug":{"reason":"`+want[1]+`","domain":"headroom"}}]}`)
 	}
 }
