@@ -7,10 +7,9 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 
 	v1 "headroom/api/headroomv1"
-	"headroom/internal/core/call"
+	"headroom/api/reason"
 )
 
 // OperationError is the failure of an atomic batch's operation, for which no other took effect either.
@@ -42,9 +41,7 @@ func AtomicError(results []*v1.Result) error {
 		case r.GetError() == nil:
 			continue
 		}
-		// A Modify may be aborted by itself. The others' messages then name it.
-		failure = &OperationError{i, ResultError(r)}
-		if codes.Code(r.GetError().Code) != codes.Aborted || results[(i+1)%len(results)].GetError().GetMessage() == call.AbortedBy(i).Cause {
+		if failure = (&OperationError{i, ResultError(r)}); reason.Of(ResultError(r)) != reason.BatchFailed {
 			break
 		}
 	}

@@ -8,14 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 )
 
 // ErrNoEdge says that the directory has no edge with some id, or none for some subscriber. It has codes.FailedPrecondition.
-var ErrNoEdge = status.Error(codes.FailedPrecondition, "the topology has no edge")
+var ErrNoEdge = reason.UnknownEdge.New("the topology has no edge")
 
 // Node is an edge, its standby or a steward machine, as one Directory has it. It must not be modified.
 type Node struct {
@@ -166,7 +164,7 @@ func (d *Directory) EdgeOf(subscriber netip.Addr) (*Node, error) {
 			return n, nil
 		}
 	}
-	return nil, remarkedError{ErrNoEdge, " for the subscriber " + subscriber.String()}
+	return nil, unknownSubscriberError{subscriber}
 }
 
 func (d *Directory) isOlderThan(o *Directory) bool {

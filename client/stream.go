@@ -15,6 +15,7 @@ import (
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/internal/dating"
 )
 
@@ -277,5 +278,5 @@ func (s *Stream) takeCallbacks(response *v1.BatchResponse) (each []submitted, al
 
 // ResultError returns the gRPC status error that a result carries, or nil.
 func ResultError(r *v1.Result) error {
-	return status.Error(codes.Code(r.GetError().GetCode()), r.GetError().GetMessage())
+	return reason.Read(codes.Code(r.GetError().GetCode()), r.GetError().GetReason(), r.GetError().GetMessage()).New(r.GetError().GetMessage())
 }

@@ -3231,7 +3231,9 @@ type Error struct {
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// For a get that gives unavailable because the reservation is past its expiry, and keeps its room until a stopwatch
 	// has counted its ttl. Its holder can release it, and reserve under a new id in the same atomic batch.
-	Overdue       *Reservation `protobuf:"bytes,3,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	Overdue *Reservation `protobuf:"bytes,3,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// The reason of the google.rpc.ErrorInfo that the call would have had on its own, such as ID_ENDED.
+	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3285,6 +3287,13 @@ func (x *Error) GetOverdue() *Reservation {
 		return x.Overdue
 	}
 	return nil
+}
+
+func (x *Error) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 var File_headroom_v1_admission_proto protoreflect.FileDescriptor
@@ -3550,11 +3559,12 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\bsequence\x18\t \x01(\x04H\x02R\bsequence\x88\x01\x01B\b\n" +
 	"\x06resultB\v\n" +
 	"\t_outdatedB\v\n" +
-	"\t_sequence\"i\n" +
+	"\t_sequence\"\x81\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x122\n" +
-	"\aoverdue\x18\x03 \x01(\v2\x18.headroom.v1.ReservationR\aoverdue*\xf3\x01\n" +
+	"\aoverdue\x18\x03 \x01(\v2\x18.headroom.v1.ReservationR\aoverdue\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason*\xf3\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_LINK_FULL\x10\x01\x12\x1b\n" +

@@ -315,6 +315,8 @@ func (w *plainWriter) error(m *headroomv1.Error) {
 		w.raw(`"overdue":`)
 		w.reservation(m.GetOverdue())
 	}
+	w.raw(`"reason":`)
+	w.string(m.GetReason())
 	w.end('}')
 }
 

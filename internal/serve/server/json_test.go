@@ -38,7 +38,7 @@ func TestJSONShapes(t *testing.T) {
 	sameJSON(t, body, `{"reservations":[],"nextPageToken":"","incomplete":false,"unansweredEdges":[],"eventCursor":""}`)
 	_, body = f.post("Batch", `{"operations":[{"reserve":`+goodReserve+`},{},{"release":{"id":"r1"}}]}`)
 	sameJSON(t, body, `{"results":[{"admitted":`+reservation+`},
-		{"error":{"code":3,"message":"an operation needs one of reserve, ensure, release, extend, modify and get"}},{"released":{}}]}`)
+		{"error":{"code":3,"message":"an operation needs one of reserve, ensure, release, extend, modify, hint and get","reason":"INVALID_REQUEST"}},{"released":{}}]}`)
 
 	f.node.answerWith(func(call.Request) call.Answer {
 		return call.Answer{Outcome: call.Rejected, Reason: call.QuotaOnItsWay, Link: "core-1", RetryAfter: 20 * time.Millisecond}
