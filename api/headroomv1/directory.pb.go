@@ -375,9 +375,11 @@ type Directory struct {
 	// Unset if the node's release lists none, so that any retired edge may be one.
 	ListsAbandonedEdges bool `protobuf:"varint,15,opt,name=lists_abandoned_edges,json=listsAbandonedEdges,proto3" json:"lists_abandoned_edges,omitempty"`
 	// The cluster serves Ensure, since it has feature version 8.
-	ServesEnsure  bool `protobuf:"varint,16,opt,name=serves_ensure,json=servesEnsure,proto3" json:"serves_ensure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ServesEnsure bool `protobuf:"varint,16,opt,name=serves_ensure,json=servesEnsure,proto3" json:"serves_ensure,omitempty"`
+	// These classes have enforce: false, so their rejections are only advice.
+	ClassesOnTrial []string `protobuf:"bytes,30,rep,name=classes_on_trial,json=classesOnTrial,proto3" json:"classes_on_trial,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -480,6 +482,13 @@ func (x *Directory) GetServesEnsure() bool {
 	return false
 }
 
+func (x *Directory) GetClassesOnTrial() []string {
+	if x != nil {
+		return x.ClassesOnTrial
+	}
+	return nil
+}
+
 // DirectoryNode is an edge, its standby or a steward machine.
 type DirectoryNode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -494,6 +503,8 @@ type DirectoryNode struct {
 	Draining bool `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
 	// How often its keys have been revoked. A certificate that states fewer is no longer its own.
 	Revocations uint32 `protobuf:"varint,6,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	// It, or the whole topology, has enforce: false, so its rejections are only advice.
+	OnTrial bool `protobuf:"varint,30,opt,name=on_trial,json=onTrial,proto3" json:"on_trial,omitempty"`
 	// The edge's standby, if it has one. Either may lead, and GetLead says which does.
 	Standby       *DirectoryNode `protobuf:"bytes,7,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -570,6 +581,13 @@ func (x *DirectoryNode) GetRevocations() uint32 {
 		return x.Revocations
 	}
 	return 0
+}
+
+func (x *DirectoryNode) GetOnTrial() bool {
+	if x != nil {
+		return x.OnTrial
+	}
+	return false
 }
 
 func (x *DirectoryNode) GetStandby() *DirectoryNode {
@@ -669,7 +687,7 @@ const file_headroom_v1_directory_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\rR\aversion\"f\n" +
 	"\x14GetDirectoryResponse\x124\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x16.headroom.v1.DirectoryR\tdirectory\x12\x18\n" +
-	"\acluster\x18\x02 \x01(\tR\acluster\"\xa2\x03\n" +
+	"\acluster\x18\x02 \x01(\tR\acluster\"\xcc\x03\n" +
 	"\tDirectory\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1e\n" +
 	"\n" +
@@ -682,14 +700,16 @@ const file_headroom_v1_directory_proto_rawDesc = "" +
 	"\aclasses\x18\a \x03(\tR\aclasses\x12C\n" +
 	"\x0fabandoned_edges\x18\b \x03(\v2\x1a.headroom.v1.AbandonedEdgeR\x0eabandonedEdges\x122\n" +
 	"\x15lists_abandoned_edges\x18\x0f \x01(\bR\x13listsAbandonedEdges\x12#\n" +
-	"\rserves_ensure\x18\x10 \x01(\bR\fservesEnsure\"\xf0\x01\n" +
+	"\rserves_ensure\x18\x10 \x01(\bR\fservesEnsure\x12(\n" +
+	"\x10classes_on_trial\x18\x1e \x03(\tR\x0eclassesOnTrial\"\x8b\x02\n" +
 	"\rDirectoryNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12 \n" +
 	"\vsubscribers\x18\x03 \x03(\tR\vsubscribers\x12'\n" +
 	"\x0fsteward_machine\x18\x04 \x01(\bR\x0estewardMachine\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12 \n" +
-	"\vrevocations\x18\x06 \x01(\rR\vrevocations\x124\n" +
+	"\vrevocations\x18\x06 \x01(\rR\vrevocations\x12\x19\n" +
+	"\bon_trial\x18\x1e \x01(\bR\aonTrial\x124\n" +
 	"\astandby\x18\a \x01(\v2\x1a.headroom.v1.DirectoryNodeR\astandby\"Q\n" +
 	"\rAbandonedEdge\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +

@@ -157,6 +157,7 @@ func (a *admin) apply(wanted *topology.Topology, dryRun, yes bool) error {
 		return err
 	}
 	p.noteIgnoredAddresses()
+	defer a.remindOfTrial(p.next)
 	switch {
 	case p.next != p.old:
 	case dryRun:

@@ -84,6 +84,7 @@ type checkSummary struct {
 	Workload *checkWorkload `json:"workload,omitempty"`
 	Largest  unit.Kbps      `json:"largest_request_kbps"`
 	Thin     []checkThin    `json:"thin_links"` // The thinnest comes first.
+	Trial    string         `json:"trial_warning,omitempty"`
 
 	spread string
 	freeze string
@@ -117,7 +118,7 @@ func checkInput(path string, largest unit.Kbps, memory int64) (checkResult, erro
 	s := &checkSummary{Edges: len(t.Edges), Regions: len(t.Regions()), Links: len(t.Links), Thin: []checkThin{}}
 	s.Stewards, s.Advised = len(t.Stewards), topology.StewardMachinesFor(len(t.Edges))
 	s.Neediest, s.Memory, s.spread = neediest.Name, placement.MiB(needs), spreadAdvice(t)
-	s.freeze = freezeAdvice(t)
+	s.freeze, s.Trial = freezeAdvice(t), topology.TrialWarning(t.Trial)
 	s.naming = t.CheckNewNames(nil)
 	for _, e := range t.Edges {
 		s.Paths += len(e.Paths)
@@ -171,6 +172,9 @@ func (s *checkSummary) print(out io.Writer, path string) error {
 		fmt.Fprintf(out, "Standing rows: %d, timed rows: %d over %.1f s, events: %d.\n", w.Standing, w.Timed, w.Seconds, w.Events)
 	}
 	fmt.Fprint(out, s.freeze)
+	if s.Trial != "" {
+		fmt.Fprintln(out, s.Trial)
+	}
 	if s.naming != nil {
 		fmt.Fprintf(out, "Warning: %v.\n", s.naming)
 	}

@@ -70,6 +70,7 @@ func Compare(old, next *plan.Plan) Diff {
 	if next.ReachEnds != 0 && next.ReachEnds != old.ReachEnds {
 		d.add(Alter, "setting", "earlier max_ttl", "lapses at "+next.ReachEnds.Std().UTC().Format(time.RFC3339))
 	}
+	d.trial(old.Trial, next.Trial)
 	d.tenants(old, next)
 	d.tokens(old.Tokens, next.Tokens)
 	d.keys(old, next)

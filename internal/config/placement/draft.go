@@ -38,6 +38,9 @@ func (d *draft) follow(t *topology.Topology) error {
 	if d.next.ShortTTL = t.ShortTTL; t.ShortTTL > 0 && !d.next.Allows(plan.GrowthFeatures) {
 		return d.next.Require(plan.GrowthFeatures, "short_ttl")
 	}
+	if d.next.Trial = t.Trial; !t.Trial.IsZero() && !d.next.Allows(plan.GrowthFeatures) {
+		return d.next.Require(plan.GrowthFeatures, "enforce: false")
+	}
 	d.next.Classes, d.next.Tenants, d.next.OwnerLimit = t.Classes, t.Tenants, t.OwnerLimit
 	d.rememberTenants()
 	d.next.Inventory = t.Inventory

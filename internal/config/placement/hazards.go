@@ -58,7 +58,7 @@ func Hazards(old, next *plan.Plan, t *topology.Topology) []string {
 		hazards = append(hazards, fmt.Sprintf("With short_ttl at %s, the sessions of an edge that is cut off end after about %s.",
 			topology.FormatDuration(next.ShortTTL), topology.FormatDuration(next.ShortTTL+next.Lease)))
 	}
-	return slices.Concat(hazards, tenantHazards(old, next), outageHazards(old, next), fewRenames(slices.Concat(unstatedRenames(old, next), returningNames(old, next, t))), cutShort(old, next, t))
+	return slices.Concat(hazards, tenantHazards(old, next), trialHazards(old, next), outageHazards(old, next), fewRenames(slices.Concat(unstatedRenames(old, next), returningNames(old, next, t))), cutShort(old, next, t))
 }
 
 // demoted lists the classes that another of the old ones overtakes.

@@ -187,7 +187,7 @@ func refound(old *plan.Plan, steward unit.StewardID, dead []unit.NodeID, now uni
 
 // Topology returns the network that a plan describes, without what has been removed from it.
 func Topology(p *plan.Plan) *topology.Topology {
-	t := &topology.Topology{MaxTTL: p.MaxTTL, Lease: p.Lease, ShortTTL: p.ShortTTL, Wait: p.Wait, CopySize: p.CopyBytes, Classes: p.Classes, Tenants: p.Tenants, OwnerLimit: p.OwnerLimit, Inventory: p.Inventory}
+	t := &topology.Topology{MaxTTL: p.MaxTTL, Lease: p.Lease, ShortTTL: p.ShortTTL, Wait: p.Wait, CopySize: p.CopyBytes, Classes: p.Classes, Tenants: p.Tenants, OwnerLimit: p.OwnerLimit, Trial: p.Trial, Inventory: p.Inventory}
 	indexes := make([]unit.LinkID, len(p.Links))
 	for id, l := range p.Links {
 		if l.Capacity > 0 {

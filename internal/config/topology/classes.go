@@ -13,7 +13,7 @@ func (p *parser) classes(n *node) {
 	lines := map[string]int{}
 	before := plan.Class{UpTo: plan.Whole}
 	for _, item := range p.list(n, "classes", plan.MaxClasses) {
-		f := p.fields(item, "a class", []string{"id"}, "up_to")
+		f := p.fields(item, "a class", []string{"id"}, "up_to", "enforce")
 		id, ok := p.checked(f["id"], "class id", CheckName)
 		if !ok {
 			continue
@@ -24,6 +24,9 @@ func (p *parser) classes(n *node) {
 			class.UpTo = share
 		}
 		p.nested(f["up_to"], before, class)
+		if p.onTrial(f) {
+			p.out.Trial.Classes = append(p.out.Trial.Classes, id)
+		}
 		p.out.Classes, before = append(p.out.Classes, class), class
 	}
 }

@@ -148,6 +148,8 @@ func (p *inventoryParser) site(n *node) {
 		p.fail(n, "node %.70q has an edge's address, but no edge: true", id)
 	case len(p.noneOrMore(f["subscribers"], "subscribers", MaxPrefixes)) > 0:
 		p.fail(n, "node %.70q has subscribers, but no edge: true", id)
+	case f["edge"] == nil && p.onTrial(f):
+		p.fail(n, "node %.70q has enforce: false, but no edge: true", id)
 	}
 	p.sites[id] = SiteID(len(p.result.Sites))
 	p.result.Sites = append(p.result.Sites, site)

@@ -124,8 +124,8 @@ func (p *parser) file(root *node) {
 
 // These optional keys are the same in a topology and in an inventory.
 var (
-	sharedKeys = []string{"lease", "short_ttl", "wait", "trust_disk", "trust_rtc", "trust_sync", "copy_size", "classes", "stewards", "tenants", "owner_limit"}
-	edgeKeys   = []string{"region", "peer", "api", "trust_disk", "trust_rtc", "trust_sync", "steward", "labels", "subscribers"}
+	sharedKeys = []string{"lease", "short_ttl", "wait", "trust_disk", "trust_rtc", "trust_sync", "copy_size", "classes", "stewards", "tenants", "owner_limit", "enforce"}
+	edgeKeys   = []string{"region", "peer", "api", "trust_disk", "trust_rtc", "trust_sync", "steward", "labels", "subscribers", "enforce"}
 	linkKeys   = []string{"was", "up_to", "labels"}
 )
 
@@ -144,6 +144,7 @@ func (p *parser) settings(f map[string]*node) {
 			p.fail(f["copy_size"], "copy_size: %v", err)
 		}
 	}
+	p.out.Trial.Everywhere = p.onTrial(f)
 	p.classes(f["classes"])
 	p.tenants(f["tenants"])
 	p.out.OwnerLimit = p.limit(f["owner_limit"], "owner_limit")
@@ -229,6 +230,9 @@ func (p *parser) edge(f map[string]*node, n *node) {
 	e := p.node(n, "edge", f)
 	e.Paths, e.Steward = p.paths(f["paths"]), choice(p, f["steward"], "steward", "prefer or avoid", preferenceWords)
 	e.Subscribers = p.subscribers(f["subscribers"], e.ID)
+	if p.onTrial(f) {
+		p.edgeOnTrial(e.ID)
+	}
 	p.out.Edges = append(p.out.Edges, e)
 }
 

@@ -63,6 +63,8 @@ type Topology struct {
 	Tenants    []plan.Tenant // Sorted by id.
 	OwnerLimit unit.Kbps     // Zero for none.
 
+	Trial plan.Trial // It has each enforce: false: of the whole, the edges and the classes.
+
 	Inventory plan.Inventory // It is set if the links and paths come from one that the cluster is to keep.
 }
 

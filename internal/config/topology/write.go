@@ -125,7 +125,7 @@ func linkNode(l Link) *yaml.Node {
 }
 
 func (t *Topology) edgeNode(e Edge) *yaml.Node {
-	edge := entryOf(e)
+	edge := t.entryOf(e)
 	set(edge, "paths", t.pathsNode(e))
 	return edge
 }
@@ -134,7 +134,7 @@ func (t *Topology) edgeNode(e Edge) *yaml.Node {
 func (t *Topology) settingsNode() *yaml.Node {
 	stewards := &yaml.Node{Kind: yaml.SequenceNode}
 	for _, s := range t.Stewards {
-		machine := entryOf(s)
+		machine := t.entryOf(s)
 		machine.Style = yaml.FlowStyle
 		stewards.Content = append(stewards.Content, machine)
 	}
@@ -150,10 +150,11 @@ func (t *Topology) settingsNode() *yaml.Node {
 	setTrust(root, "trust_disk", t.TrustDisk)
 	setTrust(root, "trust_rtc", t.TrustRTC)
 	setTrust(root, "trust_sync", t.TrustSync)
+	setTrial(root, t.Trial.Everywhere)
 	if t.CopySize > 0 {
 		setText(root, "copy_size", FormatSize(t.CopySize))
 	}
-	setUnlessEmpty(root, "classes", classesNode(t.Classes))
+	setUnlessEmpty(root, "classes", t.classesNode())
 	setText(root, "owner_limit", FormatLimit(t.OwnerLimit))
 	setUnlessEmpty(root, "tenants", tenantsNode(t.Tenants))
 	setUnlessEmpty(root, "stewards", stewards)
@@ -176,7 +177,7 @@ func (t *Topology) pathsNode(e Edge) *yaml.Node {
 }
 
 // entryOf writes all but the paths.
-func entryOf(e Edge) *yaml.Node {
+func (t *Topology) entryOf(e Edge) *yaml.Node {
 	edge := &yaml.Node{Kind: yaml.MappingNode}
 	setText(edge, "id", e.ID)
 	setText(edge, "region", e.Region)
@@ -185,6 +186,7 @@ func entryOf(e Edge) *yaml.Node {
 	setTrust(edge, "trust_disk", e.TrustDisk)
 	setTrust(edge, "trust_rtc", e.TrustRTC)
 	setTrust(edge, "trust_sync", e.TrustSync)
+	setTrial(edge, t.Trial.Names(e.ID))
 	setText(edge, "steward", FormatPreference(e.Steward))
 	setUnlessEmpty(edge, "labels", labelsNode(e.Labels))
 	setUnlessEmpty(edge, "subscribers", textsNode(FormatPrefixes(e.Subscribers)))
@@ -199,14 +201,15 @@ func (t *Topology) routeNode(links []unit.LinkID) *yaml.Node {
 	return route
 }
 
-func classesNode(classes []plan.Class) *yaml.Node {
+func (t *Topology) classesNode() *yaml.Node {
 	list := &yaml.Node{Kind: yaml.SequenceNode}
-	for _, c := range classes {
+	for _, c := range t.Classes {
 		class := &yaml.Node{Kind: yaml.MappingNode, Style: yaml.FlowStyle}
 		setText(class, "id", c.Name)
 		if c.UpTo != plan.Whole {
 			setText(class, "up_to", FormatShare(c.UpTo))
 		}
+		setTrial(class, slices.Contains(t.Trial.Classes, c.Name))
 		list.Content = append(list.Content, class)
 	}
 	return list

@@ -219,6 +219,7 @@ type Answer struct {
 	Waited      bool     // The first decision was that quota is on its way, and the edge repeated the request.
 	Stale       bool     // With OK, a Modify named an earlier revision, and found terms that it asks for.
 	InDoubt     bool     // With Rejected, a break may have lost an earlier attempt of this Reserve.
+	Advisory    bool     // With Rejected, the topology does not enforce it.
 	Progress    Progress // With Rejected, an Ensure has got so far.
 	Link        string
 	Class       string // If a class's limit on Link refused the request, this names the class.
@@ -226,7 +227,7 @@ type Answer struct {
 	EdgeTime    unit.Time // It is set if a Reserve is rejected that would not be if it had been Made since the last break.
 	Cause       string
 	Left        time.Duration // The Reservation has this long to run.
-	Reservation Reservation   // It comes with OK for Reserve, Ensure, Extend, Modify and Get. With Rejected it has the ID, Tenant, Owner, Class, Path and Rate that were asked for.
+	Reservation Reservation   // It comes with OK for Reserve, Ensure, Extend, Modify and Get. With Rejected it has the ID, Tenant, Owner, Class, Path and Rate that were asked for, and the Links unless a path was named.
 	Standing    *Reservation  // An Ensure that is Rejected or Overtaken leaves the id live as this, with so long Left.
 	Sequence    Sequence      // With Overtaken, this is the highest that the id is known with.
 	Page        *Page         // It comes with OK for a listing, and with an Atomic whose parts were decided.

@@ -71,6 +71,8 @@ type Plan struct {
 	// because a cut-off edge's sessions end then too. Turn it on where cabinets go dark more often than they are cut off. See journal/a-short-horizon.md.
 	ShortTTL time.Duration `pb:"80" since:"8" json:",omitempty"`
 
+	Trial Trial `pb:"210" since:"8" json:",omitzero"`
+
 	Signers []Signer `pb:"70" since:"8" json:",omitempty"` // Each comes after the one that added it.
 	Seal    Seal     `pb:"71" since:"8" json:",omitzero"`
 }

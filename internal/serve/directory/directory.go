@@ -60,6 +60,7 @@ func inSlices(p *plan.Plan, pause func()) *v1.Directory {
 	d := &v1.Directory{
 		Cluster: p.Cluster, Generation: uint32(p.Rank().Arbiter), Version: uint32(p.Version),
 		MachinesOnly: p.MachinesOnly, MaxTtl: durationpb.New(p.MaxTTL), ListsAbandonedEdges: true, ServesEnsure: p.Allows(plan.GrowthFeatures),
+		ClassesOnTrial: p.Trial.Classes,
 	}
 	for _, c := range p.Classes {
 		d.Classes = append(d.Classes, c.Name)
@@ -68,6 +69,7 @@ func inSlices(p *plan.Plan, pause func()) *v1.Directory {
 		n := &p.Nodes[id]
 		listed := &v1.DirectoryNode{
 			Id: n.Name, Url: URL(n), StewardMachine: n.StewardMachine, Draining: n.State == plan.Draining, Revocations: uint32(p.Keys.RevocationsOf(id)),
+			OnTrial: p.Trial.Covers(n.Name, ""),
 		}
 		for prefix := range n.Subscribers.All() {
 			listed.Subscribers = append(listed.Subscribers, prefix.String())

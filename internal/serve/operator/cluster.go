@@ -158,7 +158,7 @@ func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, words map
 	more := slices.Concat(fenceProblems(p, edges, out.Edges), []edgeProblem{pathlessProblem, strandedProblem(out)}, backupProblems(p, edges))
 	out.Problems = findProblems(withFaultsOfDraining(out, p, edges), more...)
 	out.Problems = append(out.Problems, missedProblems(p, stewards, silent)...)
-	out.Problems = append(out.Problems, slices.Concat(outageProblems(p), detourProblems(p, edges))...)
+	out.Problems = append(out.Problems, slices.Concat(trialProblems(p), outageProblems(p), detourProblems(p, edges))...)
 	return out
 }
 

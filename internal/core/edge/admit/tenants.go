@@ -86,18 +86,47 @@ func (d *Desk) withSubject(r *call.Request, refusal *call.Answer) *call.Answer {
 	d.reply = *refusal
 	asked := &d.reply.Reservation
 	*asked = call.Reservation{ID: r.ID, Tenant: r.Tenant, Owner: r.Owner, Class: cmp.Or(r.Class, d.Router.Plan.CountsAs("")), Path: r.Path, Rate: r.Rate}
+	links := r.Links
 	if len(r.Options) > 0 {
-		asked.Path, asked.Rate = cmp.Or(r.Options[0].Path, r.Path), cmp.Or(r.Options[0].Rate, r.Rate)
+		best := &r.Options[0]
+		if asked.Rate = cmp.Or(best.Rate, r.Rate); namesRoute(*best) {
+			asked.Path, links = best.Path, best.Links
+		}
 	}
-	if r.Op.Creates() {
-		return &d.reply
+	if !r.Op.Creates() {
+		d.addLiveTerms(asked, r, len(links) == 0 && asked.Path == "")
 	}
-	k := keyOf(r)
-	if entry, state := d.Find(k); state == book.Live && !d.isAnothers(k, r) {
-		on := d.Router.RouteOf(&entry)
-		_, _, owner := book.Split(d.Text(k), &entry)
-		asked.Owner, asked.Class = string(owner), on.ShownClass
-		asked.Path, asked.Rate = cmp.Or(asked.Path, on.Path), cmp.Or(asked.Rate, entry.Rate)
+	if p := d.Router.Plan; d.reply.Outcome == call.Rejected {
+		d.reply.Advisory = p.Trial.Covers(p.Nodes[d.Router.Self].Name, p.CountsAs(asked.Class))
+		if len(links) > 0 {
+			asked.Links = d.ownNames(links)
+		}
 	}
 	return &d.reply
+}
+
+// addLiveTerms fills in what a request about a live reservation leaves as it is.
+func (d *Desk) addLiveTerms(asked *call.Reservation, r *call.Request, keepsRoute bool) {
+	k := keyOf(r)
+	entry, state := d.Find(k)
+	if state != book.Live || d.isAnothers(k, r) {
+		return
+	}
+	on := d.Router.RouteOf(&entry)
+	_, _, owner := book.Split(d.Text(k), &entry)
+	asked.Owner, asked.Class, asked.Rate = string(owner), on.ShownClass, cmp.Or(asked.Rate, entry.Rate)
+	if keepsRoute {
+		asked.Path, asked.Links = on.Path, on.LinkNames
+	}
+}
+
+// ownNames returns a request's links in strings that outlast it.
+func (d *Desk) ownNames(links []string) []string {
+	names := make([]string, 0, min(len(links), call.MaxLinks))
+	for _, name := range links[:cap(names)] {
+		if s := d.Quota.LinkNamed(name); s != nil {
+			names = append(names, s.Name)
+		}
+	}
+	return names
 }

@@ -1,0 +1,18 @@
+package operator
+
+import (
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/config/topology"
+	"headroom/internal/core/plan"
+)
+
+func trialProblems(p *plan.Plan) []*v1.Problem {
+	if p.Trial.IsZero() {
+		return nil
+	}
+	return []*v1.Problem{{
+		Text:     topology.TrialWarning(p.Trial),
+		Remedy:   "When only what ought to be refused is refused, take enforce: false out of the topology, and run 'headroom apply'.",
+		AllNamed: ifCutShort(p.Trial.Edges),
+	}}
+}
