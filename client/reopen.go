@@ -13,6 +13,7 @@ import (
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 )
 
 // A half of a pair that gives up the lead answers all that it has read of a stream, and then ends it with api.ErrNotLeader.
@@ -99,8 +100,8 @@ func (l *Line) finishBatch(ctx context.Context, batch *v1.BatchRequest, results 
 		err = status.Errorf(codes.Internal, "the edge gave %d results for %d operations", len(response.Results), len(places))
 	}
 	for i, place := range places {
-		if s := status.Convert(err); err != nil {
-			results[place] = &v1.Result{Result: &v1.Result_Error{Error: &v1.Error{Code: uint32(s.Code()), Message: s.Message()}}}
+		if why, message := reason.Split(err); err != nil {
+			results[place] = &v1.Result{Result: &v1.Result_Error{Error: &v1.Error{Code: uint32(why.Code()), Message: message, Reason: why.String()}}}
 		} else {
 			results[place] = response.Results[i]
 		}

@@ -58,10 +58,7 @@ func (c *benchCluster) open(cmd *cobra.Command, cfg *bench.Config) error {
 		reach = c.openPart
 	}
 	edges, err := reach(cmd, cfg)
-	cfg.Addresses = map[string]string{}
-	for _, e := range edges {
-		cfg.Addresses[e.ID] = e.API
-	}
+	cfg.Addresses = local.Addresses(cfg.Workload.Topology, edges)
 	if c.skipFaults {
 		cfg.Fault = nil
 	}
@@ -136,7 +133,7 @@ func (c *benchCluster) find(_ *cobra.Command, cfg *bench.Config) ([]loopback.Edg
 	}
 	var edges []loopback.Edge
 	for _, e := range listed {
-		edges = append(edges, loopback.Edge{ID: e.ID, API: e.API, Region: e.Region})
+		edges = append(edges, loopback.Edge{ID: e.ID, API: e.API, StandbyAPI: cmp.Or(e.Standby, new(topology.Edge)).API, Region: e.Region})
 	}
 	if c.credential != "" {
 		if err := useCredential(c.credential, cfg); err != nil {

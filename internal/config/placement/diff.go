@@ -26,7 +26,7 @@ const (
 // Step is one difference between two plans.
 type Step struct {
 	Verb   Verb   `json:"verb"`
-	Kind   string `json:"kind"` // setting, link, edge, steward machine, path, outage, steward, tenant, token, ca or fence
+	Kind   string `json:"kind"` // setting, link, edge, standby, steward machine, path, outage, steward, tenant, token, ca or fence
 	Name   string `json:"name"` // a path's is EDGE/PATH
 	Detail string `json:"detail,omitempty"`
 }
@@ -155,12 +155,17 @@ func labelsText(labels []plan.Label) string {
 
 func (d *Diff) node(old, next *plan.Plan, was, is plan.Node) {
 	kind, leaving := is.Kind(), "admits nothing more, and drains until it is retired"
-	if is.StewardMachine {
+	place := "in region " + is.Region
+	switch {
+	case is.StewardMachine:
 		leaving = "hands over its stewards, and can then be retired"
+	case is.IsStandby():
+		edge := next.Nodes[*is.StandbyOf].Name
+		place, leaving = "for "+edge, "leaves the lead to "+edge+", and can then be retired"
 	}
 	switch {
 	case was.Name == "":
-		d.add(Add, kind, is.Name, "in region "+is.Region)
+		d.add(Add, kind, is.Name, place)
 		was.Region, was.PeerAddr, was.APIAddr = is.Region, is.PeerAddr, is.APIAddr
 		was.TrustDisk, was.TrustRTC, was.TrustSync, was.Steward, was.Labels = is.TrustDisk, is.TrustRTC, is.TrustSync, is.Steward, is.Labels
 	case was.State == is.State:

@@ -7,7 +7,7 @@ import (
 )
 
 // limitDrainingTrust trusts a draining node's disk, syncs or battery clock only while every other node's is. The file no longer lists it,
-// and so could not withdraw that trust by name.
+// and so could not withdraw that trust by name. A standby keeps its edge's trust, which is what its start goes by.
 func (d *draft) limitDrainingTrust() {
 	nodes := d.next.Nodes
 	untrusted := slices.IndexFunc(nodes, func(n plan.Node) bool { return n.State == plan.Active && n.TrustDisk != plan.TrustAlways })
@@ -22,6 +22,12 @@ func (d *draft) limitDrainingTrust() {
 		}
 		if n := &nodes[id]; untrusted >= 0 && n.State == plan.Draining && n.TrustDisk == plan.TrustAlways {
 			n.TrustDisk = nodes[untrusted].TrustDisk
+		}
+	}
+	for id := range nodes {
+		if n := &nodes[id]; n.State == plan.Draining && n.IsStandby() {
+			edge := &nodes[*n.StandbyOf]
+			n.TrustDisk, n.TrustRTC, n.TrustSync = edge.TrustDisk, edge.TrustRTC, edge.TrustSync
 		}
 	}
 }

@@ -64,7 +64,7 @@ func newHosts(p *plan.Plan, candidates []unit.NodeID) *hosts {
 
 func (h *hosts) kindOf(id unit.NodeID) hostKind {
 	n := &h.plan.Nodes[id]
-	kind := hostKind{region: n.Region, preference: n.Steward, hosted: h.hosted[id], led: h.led[id]}
+	kind := hostKind{region: n.Region, preference: n.Hosting(), hosted: h.hosted[id], led: h.led[id]}
 	if n.StewardMachine {
 		kind.machine = n.Name
 	}

@@ -16,11 +16,13 @@ import (
 // service, and the second starts a busy fibre's books from zero. The plan next must be what Change
 // made of old and t.
 func Hazards(old, next *plan.Plan, t *topology.Topology) []string {
-	var edges, machines, idled, links, classes []string
+	var edges, standbys, machines, idled, links, classes []string
 	for id, was := range old.Nodes {
 		switch is := next.Nodes[id]; {
 		case was.State == plan.Active && is.State != plan.Active && was.StewardMachine:
 			machines = append(machines, was.Name)
+		case was.State == plan.Active && is.State != plan.Active && was.IsStandby():
+			standbys = append(standbys, was.Name)
 		case was.State == plan.Active && is.State != plan.Active:
 			edges = append(edges, was.Name)
 		case len(was.Paths) > 0 && len(is.Paths) == 0:
@@ -45,6 +47,7 @@ func Hazards(old, next *plan.Plan, t *topology.Topology) []string {
 	}
 	before := Topology(old)
 	count("It removes %d of %d edges: %s.", edges, len(before.Edges))
+	count("It removes %d of %d standbys: %s.", standbys, len(before.Standbys()))
 	count("It removes %d of %d steward machines: %s.", machines, len(before.Stewards))
 	count("It leaves %d of %d edges without any path: %s.", idled, len(before.Edges))
 	count("It removes %d of %d links: %s.", links, len(before.Links))

@@ -44,14 +44,14 @@ func (d *draft) assignNeighbours() {
 	for i := range nodes {
 		n, self := &nodes[i], unit.NodeID(i)
 		var list []unit.NodeID
-		for _, id := range slices.Concat(n.Backups, successor[self], n.Peers) {
-			if isActive(id) && id != self && len(list) < peers && !slices.Contains(list, id) {
+		for _, id := range slices.Concat(n.Backups, successor[self], d.next.Halves(self)[1:], n.Peers) {
+			if isActive(id) && id != self && len(list) < peersOf(n) && !slices.Contains(list, id) {
 				list = append(list, id)
 			}
 		}
 		n.Peers = list
 	}
-	d.complete(active, func(*plan.Node) int { return peers }, peers/2, func(n *plan.Node) *[]unit.NodeID { return &n.Peers })
+	d.complete(active, peersOf, peers/2, func(n *plan.Node) *[]unit.NodeID { return &n.Peers })
 }
 
 // dropIdleBackups makes room for a backup that runs, where a running node has none and could have.
@@ -66,13 +66,11 @@ func (d *draft) dropIdleBackups(active []unit.NodeID) {
 	}
 }
 
-// backupsOf is how many backups a node should have. A steward machine has no log to copy.
-func backupsOf(n *plan.Node) int {
-	if n.StewardMachine {
-		return 0
-	}
-	return Backups
-}
+// backupsOf is how many backups a node should have. A steward machine has no log to copy, and a standby's is its edge's.
+func backupsOf(n *plan.Node) int { return Backups * one(n.IsEdge()) }
+
+// peersOf is how many peers are chosen for a node. A standby is given its edge's.
+func peersOf(n *plan.Node) int { return peers * one(!n.IsStandby()) }
 
 // neighbourKind is all that matters of a node to one that does not know it yet.
 type neighbourKind struct {

@@ -90,6 +90,11 @@ func (s Survey) Drain(old *plan.Plan, node unit.NodeID, now unit.Time) (*plan.Pl
 	t := Topology(old)
 	named := func(e topology.Edge) bool { return e.ID == n.Name }
 	t.Edges, t.Stewards = slices.DeleteFunc(t.Edges, named), slices.DeleteFunc(t.Stewards, named)
+	for i := range t.Edges {
+		if e := &t.Edges[i]; e.Standby != nil && named(*e.Standby) {
+			e.Standby = nil
+		}
+	}
 	if len(t.Edges) == 0 {
 		return nil, fmt.Errorf("%s is the cluster's last edge", n.Name)
 	}
@@ -100,16 +105,19 @@ func (s Survey) Drain(old *plan.Plan, node unit.NodeID, now unit.Time) (*plan.Pl
 // Retire returns the plan in which a draining edge has left for good. The caller must first see
 // that it holds no quota and no replica. If the edge is already retired, Retire returns old itself.
 func Retire(old *plan.Plan, node unit.NodeID, unawaitedExports ...string) (*plan.Plan, error) {
-	switch n := old.Nodes[node]; n.State {
-	case plan.Retired:
+	switch n := old.Nodes[node]; {
+	case n.State == plan.Retired:
 		return old, nil
-	case plan.Active:
+	case n.State == plan.Active:
 		return nil, fmt.Errorf("%s must be drained before it is retired", n.Name)
+	case n.Standby != nil:
+		return nil, fmt.Errorf("%s can be retired only after its standby %s", n.Name, old.Nodes[*n.Standby].Name)
 	}
 	next := newDraft(old).next
 	n := &next.Nodes[node]
 	n.State, n.Backups, n.FormerBackups, n.Peers, n.Forfeits = plan.Retired, nil, nil, nil, nil
-	if !n.StewardMachine {
+	next.Nodes[next.EdgeOf(node)].Standby = nil
+	if n.IsEdge() {
 		n.Unawaited, n.AwaitedOthers = unawaitedExports, true
 	}
 	for i := range next.Links {
@@ -200,6 +208,7 @@ func Topology(p *plan.Plan) *topology.Topology {
 		e := topology.Edge{
 			ID: n.Name, Region: n.Region, Peer: n.PeerAddr, API: n.APIAddr,
 			TrustDisk: n.TrustDisk, TrustRTC: stated(n.TrustRTC), TrustSync: stated(n.TrustSync), Steward: n.Steward, Labels: n.Labels, Subscribers: n.Subscribers,
+			Standby: standbyEntry(p, id),
 		}
 		for _, path := range n.Paths {
 			e.Paths = append(e.Paths, topology.Path{Name: path.Name, Links: renumber(path.Links, indexes), Protect: renumber(path.Protect, indexes)})
@@ -246,10 +255,11 @@ func NodeNamed(p *plan.Plan, name string) (unit.NodeID, bool) {
 	return 0, false
 }
 
+// activeNodes leaves out the standbys, which keep nothing for any node but their own edge.
 func activeNodes(p *plan.Plan) []unit.NodeID {
 	var ids []unit.NodeID
 	for id, n := range p.Nodes {
-		if n.State == plan.Active {
+		if n.State == plan.Active && !n.IsStandby() {
 			ids = append(ids, unit.NodeID(id))
 		}
 	}

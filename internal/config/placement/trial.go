@@ -28,7 +28,9 @@ func enforceText(onTrial bool) string {
 	return "true"
 }
 
-func union(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
+func union(a, b []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
 
 // trialHazards has an operator confirm a trial that spreads, and one that ends anywhere. A file that has lost its enforce: false ends one too.
 func trialHazards(old, next *plan.Plan) (hazards []string) {

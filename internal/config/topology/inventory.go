@@ -146,6 +146,8 @@ func (p *inventoryParser) site(n *node) {
 		p.edge(f, n)
 	case f["edge"] == nil && (f["peer"] != nil || f["api"] != nil):
 		p.fail(n, "node %.70q has an edge's address, but no edge: true", id)
+	case f["standby"] != nil:
+		p.fail(n, "node %.70q has a standby, but no edge: true", id)
 	case len(p.noneOrMore(f["subscribers"], "subscribers", MaxPrefixes)) > 0:
 		p.fail(n, "node %.70q has subscribers, but no edge: true", id)
 	case f["edge"] == nil && p.onTrial(f):

@@ -63,6 +63,10 @@ func LoadAddresses(path string) ([]Edge, error) {
 		for key, field := range map[string]*string{"id": &e.ID, "region": &e.Region, "api": &e.API} {
 			*field, _ = w.text(find(n, "an edge", key), key)
 		}
+		// cluster.json has the standby's address beside the edge's.
+		if api, given := w.text(cmp.Or(find(n, "an edge", "standbyApi"), find(find(n, "an edge", "standby"), "a standby", "api")), "api"); given {
+			e.Standby = &Edge{API: api}
+		}
 		edges = append(edges, e)
 	}
 	return edges, w.fileError(path)
@@ -233,31 +237,41 @@ func (p *parser) edge(f map[string]*node, n *node) {
 	if p.onTrial(f) {
 		p.edgeOnTrial(e.ID)
 	}
+	e.Standby = p.standby(f["standby"], e.ID)
 	p.out.Edges = append(p.out.Edges, e)
 }
 
-// node reads the keys that edges and steward machines share.
-func (p *parser) node(n *node, kind string, f map[string]*node) Edge {
+func (p *parser) standby(n *node, edge string) *Edge {
+	switch {
+	case n == nil:
+		return nil
+	case n.kind != mapping:
+		p.fail(n, "an edge has one standby, which is a mapping such as {id: %.70sb, peer: 10.0.0.8:7100, api: 10.0.0.8:7101}", edge)
+		return nil
+	}
+	return new(p.process("standby", p.fields(n, "a standby", []string{"id"}, "peer", "api")))
+}
+
+// process reads the id and the addresses of any kind of node.
+func (p *parser) process(kind string, f map[string]*node) Edge {
 	id, ok := p.checked(f["id"], kind+" id", checkEdgeID)
 	if ok {
 		p.unique(p.edgeLines, strings.ToLower(id), f["id"], kind+" id", id)
 	}
+	peer, api := p.addresses(f["peer"], f["api"])
+	return Edge{ID: id, Peer: peer, API: api}
+}
+
+// node reads the keys that edges and steward machines share.
+func (p *parser) node(n *node, kind string, f map[string]*node) Edge {
+	e := p.process(kind, f)
 	if f != nil && f["region"] == nil {
 		p.regionless = append(p.regionless, nodeEntry{n, kind})
 	}
 	region, _ := p.checked(f["region"], "region", CheckName)
-	peer, api := p.addresses(f["peer"], f["api"])
-	return Edge{
-		ID:     id,
-		Region: cmp.Or(region, DefaultRegion),
-		Peer:   peer,
-		API:    api,
-
-		TrustDisk: p.trust(f["trust_disk"], "trust_disk"),
-		TrustRTC:  p.trust(f["trust_rtc"], "trust_rtc"),
-		TrustSync: p.trust(f["trust_sync"], "trust_sync"),
-		Labels:    p.labels(f["labels"]),
-	}
+	e.Region, e.Labels = cmp.Or(region, DefaultRegion), p.labels(f["labels"])
+	e.TrustDisk, e.TrustRTC, e.TrustSync = p.trust(f["trust_disk"], "trust_disk"), p.trust(f["trust_rtc"], "trust_rtc"), p.trust(f["trust_sync"], "trust_sync")
+	return e
 }
 
 var (

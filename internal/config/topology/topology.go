@@ -44,7 +44,7 @@ const (
 
 // Topology is a network, with links and edges in file order. The plan of a new cluster numbers
 // them the same way, so an index here is that plan's unit.LinkID or unit.NodeID. The steward
-// machines are numbered after the edges.
+// machines are numbered after the edges, and the standbys after those.
 type Topology struct {
 	MaxTTL    time.Duration
 	Lease     time.Duration
@@ -68,15 +68,37 @@ type Topology struct {
 	Inventory plan.Inventory // It is set if the links and paths come from one that the cluster is to keep.
 }
 
-// Nodes returns the edges and then the steward machines.
-func (t *Topology) Nodes() []Edge { return slices.Concat(t.Edges, t.Stewards) }
+// Nodes returns the edges, then the steward machines, and then the standbys.
+func (t *Topology) Nodes() []Edge { return slices.Concat(t.Edges, t.Stewards, t.Standbys()) }
 
-// Node returns the edge or steward machine with this index in Nodes.
+// Node returns the node with this index in Nodes. For a standby that is a copy.
 func (t *Topology) Node(id unit.NodeID) *Edge {
-	if int(id) < len(t.Edges) {
+	switch machine := int(id) - len(t.Edges); {
+	case machine < 0:
 		return &t.Edges[id]
+	case machine < len(t.Stewards):
+		return &t.Stewards[machine]
+	default:
+		return &t.Standbys()[machine-len(t.Stewards)]
 	}
-	return &t.Stewards[int(id)-len(t.Edges)]
+}
+
+// IsStewardMachine reports whether an index in Nodes is that of one.
+func (t *Topology) IsStewardMachine(index int) bool {
+	return index >= len(t.Edges) && index < len(t.Edges)+len(t.Stewards)
+}
+
+// Standbys returns the edges' standbys, each with the region and the trust of its edge.
+func (t *Topology) Standbys() (standbys []Edge) {
+	for i := range t.Edges {
+		if e := &t.Edges[i]; e.Standby != nil {
+			standbys = append(standbys, Edge{
+				ID: e.Standby.ID, Peer: e.Standby.Peer, API: e.Standby.API,
+				Region: e.Region, TrustDisk: e.TrustDisk, TrustRTC: e.TrustRTC, TrustSync: e.TrustSync,
+			})
+		}
+	}
+	return standbys
 }
 
 // Link is one shared resource.
@@ -103,6 +125,7 @@ type Edge struct {
 	Labels    []plan.Label // Sorted by key.
 
 	Subscribers plan.Prefixes
+	Standby     *Edge // It has only an ID, a Peer and an API.
 }
 
 // Path is a named route from an edge.

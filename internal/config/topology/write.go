@@ -190,6 +190,11 @@ func (t *Topology) entryOf(e Edge) *yaml.Node {
 	setText(edge, "steward", FormatPreference(e.Steward))
 	setUnlessEmpty(edge, "labels", labelsNode(e.Labels))
 	setUnlessEmpty(edge, "subscribers", textsNode(FormatPrefixes(e.Subscribers)))
+	if e.Standby != nil {
+		standby := t.entryOf(*e.Standby)
+		standby.Style = yaml.FlowStyle
+		set(edge, "standby", standby)
+	}
 	return edge
 }
 

@@ -12,9 +12,10 @@ const EdgesFile = "cluster.json"
 
 // Edge is where clients reach one edge.
 type Edge struct {
-	ID     string `json:"id"`
-	API    string `json:"api"` // a URL
-	Region string `json:"-"`
+	ID         string `json:"id"`
+	API        string `json:"api"` // a URL
+	StandbyAPI string `json:"standbyApi,omitempty"`
+	Region     string `json:"-"`
 }
 
 // Listing is what EdgesFile holds.

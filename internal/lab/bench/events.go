@@ -76,7 +76,7 @@ func (b *Bench) apply(ctx context.Context, ev workload.Event) error {
 	b.meter.note(ev)
 	if callsForRead(ev.Action) {
 		for _, e := range ev.Edges {
-			if b.edges[e] != nil {
+			if e = b.rec.Network.EdgeOf(e); b.edges[e] != nil {
 				b.requestRead(b.edges[e])
 			}
 		}

@@ -108,7 +108,7 @@ func (b *Bench) awaitReady(ctx context.Context, e *edge) (*v1.GetEdgeResponse, e
 			cause = errors.New(status.Convert(err).Message())
 		case state.Id != e.name:
 			return nil, fmt.Errorf("that address belongs to %s", state.Id)
-		case !state.Ready:
+		case !state.Ready && !state.Pair.GetPaired():
 			cause = fmt.Errorf("it is not ready: %s", state.Waiting)
 		case state.Reservations > 0:
 			return nil, fmt.Errorf("it already holds %d reservations, which the judge would not know of; use an empty cluster", state.Reservations)

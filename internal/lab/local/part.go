@@ -33,8 +33,8 @@ func OpenPart(config Config, edges []unit.NodeID) (*Part, error) {
 	c.partial = true
 	p := &Part{cluster: c, edges: edges}
 	dirOf := func(id unit.NodeID) string { return filepath.Join(config.Dir, "nodes", config.Topology.Node(id).ID) }
-	for i := 0; edges == nil && i < len(config.Topology.Edges)+len(config.Topology.Stewards); i++ {
-		if _, err := os.Stat(dirOf(unit.NodeID(i))); err == nil {
+	for i := range config.Topology.Nodes() {
+		if _, err := os.Stat(dirOf(unit.NodeID(i))); err == nil && edges == nil {
 			p.edges = append(p.edges, unit.NodeID(i))
 		}
 	}
@@ -58,7 +58,7 @@ func madeFor(p *plan.Plan, t *topology.Topology) error {
 	switch {
 	case len(has.Stewards) != len(t.Stewards):
 		return fmt.Errorf("they have %d steward machines, and it has %d", len(has.Stewards), len(t.Stewards))
-	case len(p.Nodes) != len(t.Edges)+len(t.Stewards) || len(has.Edges) != len(t.Edges) || len(has.Links) != len(t.Links):
+	case len(p.Nodes) != len(t.Nodes()) || len(has.Edges) != len(t.Edges) || len(has.Links) != len(t.Links):
 		return fmt.Errorf("they have %d edges and %d links, and it has %d and %d", len(has.Edges), len(has.Links), len(t.Edges), len(t.Links))
 	case has.MaxTTL != t.MaxTTL || has.Lease != t.Lease:
 		return fmt.Errorf("their max_ttl and lease are %v and %v, and its are %v and %v", has.MaxTTL, has.Lease, t.MaxTTL, t.Lease)

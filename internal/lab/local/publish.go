@@ -10,6 +10,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"headroom/internal/config/topology"
 	"headroom/internal/host/loopback"
 )
 
@@ -27,11 +28,31 @@ func (c *Cluster) list(stewardMachines bool) []loopback.Edge {
 	defer c.mu.Unlock()
 	var edges []loopback.Edge
 	for _, id := range c.folder.Plan.Unretired() {
-		if n := &c.folder.Plan.Nodes[id]; n.StewardMachine == stewardMachines {
-			edges = append(edges, loopback.Edge{ID: n.Name, API: "http://" + n.APIAddr, Region: n.Region})
+		n := &c.folder.Plan.Nodes[id]
+		if n.StewardMachine != stewardMachines || n.IsStandby() {
+			continue
 		}
+		edge := loopback.Edge{ID: n.Name, API: "http://" + n.APIAddr, Region: n.Region}
+		if n.Standby != nil {
+			edge.StandbyAPI = "http://" + c.folder.Plan.Nodes[*n.Standby].APIAddr
+		}
+		edges = append(edges, edge)
 	}
 	return edges
+}
+
+// Addresses returns the API of each node by its id, with those of the standbys that a topology names.
+func Addresses(t *topology.Topology, nodes []loopback.Edge) map[string]string {
+	addresses, ofStandby := map[string]string{}, map[string]string{}
+	for _, n := range nodes {
+		addresses[n.ID], ofStandby[n.ID] = n.API, n.StandbyAPI
+	}
+	for _, e := range t.Edges {
+		if e.Standby != nil && ofStandby[e.ID] != "" {
+			addresses[e.Standby.ID] = ofStandby[e.ID]
+		}
+	}
+	return addresses
 }
 
 func (c *Cluster) publish() error {

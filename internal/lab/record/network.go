@@ -24,13 +24,22 @@ type Link struct {
 	UpTo     []unit.Kbps `json:",omitempty"` // by class: what it and all after it may hold together
 }
 
-// Edge is one access node, or a steward machine, which has no paths but suffers faults and is sampled as an edge is.
+// Edge is one access node, or a standby or steward machine, which has no paths but suffers faults and is sampled as an edge is.
 type Edge struct {
 	Name, Region string
 	FirstPath    PathID // its n-th path is FirstPath+n
 	TrustDisk    bool   `json:",omitempty"` // the topology says that a loss of power costs it nothing
 
-	StewardMachine bool `json:",omitempty"`
+	StewardMachine bool         `json:",omitempty"`
+	Partner        *unit.NodeID `json:",omitempty"` // an edge's standby, which comes after it, or a standby's edge
+}
+
+// EdgeOf returns the edge that a standby stands by for, and any other node as it is.
+func (n *Network) EdgeOf(id unit.NodeID) unit.NodeID {
+	if other := n.Edges[id].Partner; other != nil {
+		return min(id, *other)
+	}
+	return id
 }
 
 // PathID is an index into a network's paths.

@@ -25,6 +25,8 @@ func (r *Record) validate() error {
 		return badEdge(p.Edge) || len(p.Links) == 0 || slices.ContainsFunc(p.Links, badLink) || slices.ContainsFunc(p.Protect, badLink)
 	}):
 		return errors.New("its paths do not fit its network")
+	case slices.ContainsFunc(n.Edges, func(e Edge) bool { return e.Partner != nil && badEdge(*e.Partner) }):
+		return errors.New("a standby does not fit its network")
 	case len(n.Classes) > math.MaxUint8, slices.ContainsFunc(n.Links, func(l Link) bool { return l.UpTo != nil && len(l.UpTo) != len(n.Classes) }),
 		slices.ContainsFunc(r.Terms, func(t workload.Terms) bool {
 			return t.Class != "" && !slices.Contains(n.Classes, t.Class) || len(t.Fallbacks) > workload.MaxFallbacks ||

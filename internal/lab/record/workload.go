@@ -33,9 +33,16 @@ func NetworkOf(t *topology.Topology, largest unit.Kbps) Network {
 	}
 	for i, e := range t.Nodes() {
 		trusted := cmp.Or(e.TrustDisk, t.TrustDisk) == plan.TrustAlways
-		n.Edges = append(n.Edges, Edge{Name: e.ID, Region: e.Region, FirstPath: PathID(len(n.Paths)), TrustDisk: trusted, StewardMachine: i >= len(t.Edges)})
+		n.Edges = append(n.Edges, Edge{Name: e.ID, Region: e.Region, FirstPath: PathID(len(n.Paths)), TrustDisk: trusted, StewardMachine: t.IsStewardMachine(i)})
 		for _, p := range e.Paths {
 			n.Paths = append(n.Paths, Path{Edge: unit.NodeID(i), Name: p.Name, Links: p.Links, Protect: p.Protect})
+		}
+	}
+	standby := unit.NodeID(len(t.Edges) + len(t.Stewards))
+	for i, e := range t.Edges {
+		if e.Standby != nil {
+			n.Edges[i].Partner, n.Edges[standby].Partner = new(standby), new(unit.NodeID(i))
+			standby++
 		}
 	}
 	return n

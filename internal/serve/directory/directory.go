@@ -67,9 +67,12 @@ func inSlices(p *plan.Plan, pause func()) *v1.Directory {
 	}
 	for _, id := range p.Unretired() {
 		n := &p.Nodes[id]
-		listed := &v1.DirectoryNode{
-			Id: n.Name, Url: URL(n), StewardMachine: n.StewardMachine, Draining: n.State == plan.Draining, Revocations: uint32(p.Keys.RevocationsOf(id)),
-			OnTrial: p.Trial.Covers(n.Name, ""),
+		if n.IsStandby() { // A caller that knows no standbys would take it for an edge.
+			continue
+		}
+		listed := Address(p, id)
+		if n.Standby != nil {
+			listed.Standby = Address(p, *n.Standby)
 		}
 		for prefix := range n.Subscribers.All() {
 			listed.Subscribers = append(listed.Subscribers, prefix.String())
@@ -88,10 +91,19 @@ func inSlices(p *plan.Plan, pause func()) *v1.Directory {
 
 // unawaited names the exports that a node's retirement may not have waited for.
 func unawaited(n *plan.Node) []string {
-	if n.State == plan.Retired && !n.StewardMachine && !n.AwaitedOthers {
+	if n.State == plan.Retired && n.IsEdge() && !n.AwaitedOthers {
 		return []string{api.FurtherExports}
 	}
 	return n.Unawaited
+}
+
+// Address is a node's entry without its subscribers and its standby.
+func Address(p *plan.Plan, id unit.NodeID) *v1.DirectoryNode {
+	n := &p.Nodes[id]
+	return &v1.DirectoryNode{
+		Id: n.Name, Url: URL(n), StewardMachine: n.StewardMachine, Draining: n.State == plan.Draining, Revocations: uint32(p.Keys.RevocationsOf(id)),
+		OnTrial: p.Trial.Covers(p.Nodes[p.EdgeOf(id)].Name, ""),
+	}
 }
 
 // URL is where a node serves the API.

@@ -18,7 +18,7 @@ var opNames = [...]string{
 var outcomeNames = [call.Outcomes]string{
 	call.OK: "ok", call.Rejected: "rejected", call.Invalid: "invalid", call.Exists: "exists",
 	call.Ended: "ended", call.Frozen: "frozen", call.NotFound: "not_found", call.MaybeLost: "maybe_lost",
-	call.Unavailable: "unavailable", call.Overloaded: "overloaded",
+	call.Unavailable: "unavailable", call.Overloaded: "overloaded", call.NotLeader: "not_leader",
 	call.OutOfRange: "out_of_range", call.Outdated: "outdated", call.Denied: "denied", call.Aborted: "aborted",
 	call.Unsupported: "unsupported", call.Overtaken: "overtaken",
 }

@@ -24,7 +24,7 @@ var (
 	stranded       = gauge("reservations_stranded", "Live reservations that lie on a link that is down, or off their path.")
 	strandedRate   = gauge("stranded_kbps", "The bandwidth of the stranded reservations.")
 	planVersion    = gauge("plan_version", "Version of the topology that this node follows.")
-	ready          = gauge("ready", "1 once the edge has checked in with all of its stewards.")
+	ready          = gauge("ready", "1 once the edge has checked in with all of its stewards, and while it stands by for the other half of its pair.")
 	diskStalled    = gauge("disk_stalled", "1 while the edge's disk is not saving, or its log has filled the disk.")
 	logFull        = gauge("log_full", "1 while the edge's log needs more than copy_size, so that it takes no new reservation.")
 	copySizeNeeded = gauge("copy_size_needed_bytes", "The copy_size that the edge's log needs.")
@@ -99,7 +99,7 @@ func collectEdge(out chan<- prometheus.Metric, p *plan.Plan, e *view.Edge) {
 	emit(out, stranded, e.Stranded)
 	emit(out, strandedRate, e.StrandedRate)
 	emit(out, planVersion, p.Version)
-	emit(out, ready, bit(e.Ready))
+	emit(out, ready, bit(e.Ready || e.StandsBy()))
 	emit(out, diskStalled, bit(operator.DiskFails(e)))
 	emit(out, logFull, bit(e.OutgrowsCopies))
 	emit(out, copySizeNeeded, e.CopySizeNeeded)
@@ -119,6 +119,7 @@ func collectEdge(out chan<- prometheus.Metric, p *plan.Plan, e *view.Edge) {
 			emit(out, admitsNothing, bit(operator.HindranceOf(e) == cause), string(cause))
 		}
 	}
+	collectPair(out, p, e)
 	emit(out, admits, e.Admits)
 	for reason := call.LinkFull; reason < call.Reasons; reason++ {
 		emit(out, rejects, e.Rejects[reason], reasonNames[reason])

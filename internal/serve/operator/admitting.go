@@ -23,10 +23,11 @@ const (
 	ByPaths    Hindrance = "paths"   // It has none.
 	ByLog      Hindrance = "log"
 	ByMemory   Hindrance = "memory"
-	ByStart    Hindrance = "start" // It is in some other part of a start or a stop.
+	ByStart    Hindrance = "start"       // It is in some other part of a start or a stop.
+	StandingBy Hindrance = "standing_by" // The other half of its pair leads, which is no fault.
 )
 
-// Hindrances lists all but Unhindered.
+// Hindrances lists those that are faults.
 var Hindrances = []Hindrance{ByDisk, ByClock, ByHome, ByBackups, ByFence, BySteward, ByLinks, ByPaths, ByLog, ByMemory, ByStart}
 
 // NeedsCallers reports whether a balancer must still send a hindered edge its calls, since they renew, move or release.
@@ -42,11 +43,13 @@ func HindranceOf(e *view.Edge) Hindrance {
 		return ByDisk
 	case e.ClockSuspect():
 		return ByClock
+	case e.StandsBy():
+		return StandingBy
 	case e.Obstacle == view.AwaitsHome && !e.AdmitsInPart:
 		return ByHome
 	case len(e.Awaited) > 0:
 		return ByBackups
-	case !e.Ready && !e.AdmitsInPart:
+	case !e.Ready && !e.AdmitsInPart, e.Pair != nil && !e.Pair.Leads:
 		return ByStart
 	case e.Pathless:
 		return ByPaths
@@ -80,6 +83,9 @@ func WhyItAdmitsNothing(p *plan.Plan, e *view.Edge) string {
 		return ""
 	case ByDisk:
 		return DiskNotSaving
+	case StandingBy:
+		leader, _ := p.Partner(e.Node)
+		return "standing by: " + nodeName(p, leader) + " leads"
 	case ByHome:
 		return waiting + whyNotAlone(e) + "; give that steward a majority, and the edge a way to it"
 	case ByBackups:

@@ -47,7 +47,7 @@ func (s *Service) basisToAttest(ctx context.Context, edge string) (*v1.GetBasisR
 }
 
 func (s *Service) ownDiskBasis() (b basis) {
-	s.node.Do(func(Core) { b.Disk = new(s.attested.basis()) })
+	s.node.Do(func(c Core) { b.Disk, b.NewestRun = new(s.attested.basis()), newestRun(c) })
 	return b
 }
 
@@ -113,10 +113,17 @@ func (s *Service) attestOwnDisk(ctx context.Context, q question, author string) 
 			err = reason.Refused.New(refusal.Error())
 			return
 		}
-		var due bool
-		switch due, err = s.attested.take(q.Topic, q.Basis.Disk); {
-		case !due:
+		var due, halfGivenUp bool
+		attested := s.attested
+		if due, err = attested.take(q.Topic, q.Basis.Disk); !due {
 			return
+		}
+		if q.Backups, halfGivenUp, err = giveUpHalf(c, s.node.Self(), q); err != nil {
+			return
+		} else if halfGivenUp {
+			changes = append(changes, "give up the other half of this edge's pair")
+		}
+		switch s.attested = attested; {
 		case q.Topic == topicPutBack:
 			c.DeclarePutBack()
 			changes = append(changes, "declare that this edge's disk was put back")

@@ -86,7 +86,7 @@ func (s *Service) permitFenceEnd(ctx context.Context, edge string, fences []unit
 	if err != nil {
 		return err
 	}
-	q := question{Topic: topicPermit, Edge: id, Fences: fencesMeant(e, fences), Token: tokenOf(ctx)}
+	q := question{Topic: topicPermit, Edge: p.EdgeOf(id), Fences: fencesMeant(e, fences), Token: tokenOf(ctx)}
 	var members []unit.NodeID
 	for _, a := range e.Accounts {
 		if int(a.Steward) < len(p.Stewards) {

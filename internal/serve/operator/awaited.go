@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -14,9 +15,13 @@ import (
 
 // waitProblems are about the edges that answer nothing until other nodes do.
 func waitProblems(c *v1.GetClusterResponse) []edgeProblem {
-	var homes, backups []string
+	var homes, backups, partners []string
 	for _, e := range c.Edges {
-		backups = append(backups, e.AwaitedBackups...)
+		if awaitsPartner(e) {
+			partners = append(partners, e.AwaitedBackups...)
+		} else {
+			backups = append(backups, e.AwaitedBackups...)
+		}
 		if e.AwaitedHome != "" {
 			homes = append(homes, e.AwaitedHome)
 		}
@@ -30,14 +35,26 @@ func waitProblems(c *v1.GetClusterResponse) []edgeProblem {
 		text: "These edges have started, and wait for their home stewards", cost: "They admit and renew nothing meanwhile.", critical: true,
 		remedy: fixed(forHomes + placement.SomeOf(homes) + "."), alsoNamed: labelled("steward", ifCutShort(homes)),
 	}, {
-		has:  func(e *v1.EdgeSummary) bool { return len(e.AwaitedBackups) > 0 },
+		has:  func(e *v1.EdgeSummary) bool { return len(e.AwaitedBackups) > 0 && !awaitsPartner(e) },
 		text: "These edges wait for their backups' copies of their logs", cost: "They admit and renew nothing meanwhile.", critical: true,
 		remedy: func(names []string) string {
 			return fmt.Sprintf("%s%s. Otherwise give up each edge's copies, as with 'headroom attest %s'. Whatever only they have is lost, and the old quota is fenced.",
 				forBackups, placement.SomeOf(backups), attestTarget(c, topology.EdgePrefix, edgeTarget(names[:1], ""))) // A wider target may vouch for members.
 		},
 		alsoNamed: labelled("backup", ifCutShort(backups)),
+	}, {
+		has:  awaitsPartner,
+		text: "These halves of pairs wait for their other halves, which may have confirmed more", cost: "They admit and renew nothing meanwhile.", critical: true,
+		remedy: func(names []string) string {
+			return fmt.Sprintf("Power up or reconnect %s. Otherwise 'headroom attest %s' goes on without what only the other half has, and the old quota is fenced.",
+				placement.SomeOf(partners), attestTarget(c, topology.EdgePrefix, edgeTarget(names[:1], "")))
+		},
+		alsoNamed: labelled("backup", ifCutShort(partners)),
 	}}
+}
+
+func awaitsPartner(e *v1.EdgeSummary) bool {
+	return slices.Contains(e.AwaitedBackups, cmp.Or(e.StandbyOf, e.Pair.GetStandby()))
 }
 
 // reachHomes returns the start of a sentence, and the stewards with which it ends.

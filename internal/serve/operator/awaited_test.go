@@ -38,7 +38,7 @@ func TestAnEdgeThatHasLostNothingIsToldHowToEndARefoundingsFence(t *testing.T) {
 	p := &plan.Plan{Nodes: []plan.Node{{Name: "a"}}}
 	for _, fences := range [][]view.Fence{nil, {{Name: wire.BeforeRefounding}}} {
 		edges := []standing{{accounts: 1, awaited: true}}
-		addOwnWords(&search{words: map[unit.NodeID]heard{0: {reply: reply{Edge: &view.Edge{Fences: fences}}}}}, edges)
+		addOwnWords(&search{canvass: &canvass{p: p}, words: map[unit.NodeID]heard{0: {reply: reply{Edge: &view.Edge{Fences: fences}}}}}, edges)
 		c := &v1.GetClusterResponse{Edges: []*v1.EdgeSummary{edges[0].describe(p, 0, time.Now())}}
 		advice := fmt.Sprint(findProblems(c, fenceProblems(p, edges, c.Edges)...))
 		if strings.Contains(advice, "headroom fence end a") != (fences != nil) || strings.Contains(advice, "without proof") {

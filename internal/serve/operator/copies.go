@@ -72,7 +72,8 @@ func (s *Service) unbacked(ctx context.Context, p *plan.Plan, leaving unit.NodeI
 	asking.SetLimit(mostAsked)
 	for _, i := range owners {
 		asking.Go(func() error {
-			e, err := s.askEdge(ctx, i)
+			word := s.askLeadingHalf(ctx, p, i)
+			e, err := word.Edge, word.err
 			if err != nil {
 				lacking[i] = ctx.Err() == nil
 				return err

@@ -18,7 +18,7 @@ func (s *Service) GetEdge(ctx context.Context, r *v1.GetEdgeRequest) (*v1.GetEdg
 	p, id := s.node.Plan(), s.node.Self()
 	if r.Id != "" {
 		var err error
-		if id, err = findNode(p, r.Id); err != nil {
+		if id, err = s.findLeadingHalf(ctx, p, r.Id); err != nil {
 			return nil, err
 		}
 	}
@@ -64,6 +64,7 @@ func describeEdge(p *plan.Plan, e *view.Edge) *v1.GetEdgeResponse {
 		SpendsUntil:        timestamp(e.SpendsUntil),
 		Paths:              uint32(e.Paths),
 		FencedPaths:        uint32(e.FencedPaths),
+		Pair:               describePair(p, e),
 		Stranded:           uint32(e.Stranded),
 		StrandedKbps:       float64(e.StrandedRate),
 	}

@@ -129,10 +129,15 @@ func (s *Service) EndFences(ctx context.Context, r *v1.EndFencesRequest) (*v1.En
 		}
 		q.Fences = append(q.Fences, fence)
 	}
-	if err := s.permitFenceEnd(ctx, r.Edge, q.Fences); err != nil {
+	p := s.node.Plan()
+	id, err := s.findLeadingHalf(ctx, p, r.Edge)
+	if err != nil {
 		return nil, err
 	}
-	return &v1.EndFencesResponse{}, s.order(ctx, r.Edge, q)
+	if err := s.permitFenceEnd(ctx, p.Nodes[id].Name, q.Fences); err != nil {
+		return nil, err
+	}
+	return &v1.EndFencesResponse{}, s.order(ctx, p.Nodes[id].Name, q)
 }
 
 func (s *Service) endOwnFences(ctx context.Context, q question, author string) error {

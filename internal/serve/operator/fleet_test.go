@@ -231,6 +231,8 @@ func tokenOfItsRole(token string) plan.Token {
 	return plan.Token{Name: token, Role: role}
 }
 
+func (c fakeCore) GiveUpHalf(unit.RunNumber) error { return nil }
+
 func (c fakeCore) GiveUpBackups(backups []unit.NodeID) []unit.NodeID {
 	c.givenUp = append(c.givenUp, backups...)
 	return backups

@@ -108,7 +108,7 @@ func (s *Service) findHolder(ctx context.Context, edge string) (*plan.Plan, unit
 		return nil, 0, err
 	}
 	id, err := findNode(p, edge)
-	return p, id, err
+	return p, p.EdgeOf(id), err
 }
 
 func (s *Service) basisToForfeit(ctx context.Context, edge string) (*v1.GetBasisResponse, error) {
@@ -135,8 +135,10 @@ func (s *Service) Forfeit(ctx context.Context, r *v1.ForfeitRequest) (*v1.Forfei
 	if err != nil {
 		return nil, err
 	}
-	if _, err := s.askWithin(ctx, unheardTimeout, id, question{Topic: topicEdge}); err == nil {
-		return nil, reason.Refused.Errorf("edge %q is running", r.Edge)
+	for _, half := range p.Halves(id) {
+		if _, err := s.askWithin(ctx, unheardTimeout, half, question{Topic: topicEdge}); err == nil {
+			return nil, reason.Refused.Errorf("edge %q is running", p.Nodes[half].Name)
+		}
 	}
 	accounts, err := s.accountsOf(ctx, p, id)
 	if err != nil {

@@ -59,6 +59,7 @@ type Core interface {
 	MayAttestDisk(original disk.Fate) error
 	AttestDisk() bool
 	GiveUpBackups(backups []unit.NodeID) (givenUp []unit.NodeID)
+	GiveUpHalf(shown unit.RunNumber) error
 	DeclarePutBack()
 	RunEnded() bool
 	WatchSaves() func() bool

@@ -30,6 +30,8 @@ type basis struct {
 	Links    []linkBasis    `pb:"2"`
 	Accounts []accountBasis `pb:"3"`
 	Disk     *diskBasis     `pb:"4"`
+
+	NewestRun unit.RunNumber `pb:"210" since:"8"` // With Disk, for a half of a pair. Giving the other up is void after a later run.
 }
 
 var errWrongBasis = reason.InvalidRequest.New("the basis is not one for this order")

@@ -346,7 +346,7 @@ func (s *Service) vet(ctx context.Context, current, next *plan.Plan, q question)
 	if err := next.Follows(current); err != nil {
 		return reason.InvalidRequest.New(err.Error())
 	}
-	sameKind := func(was, is plan.Node) bool { return was.StewardMachine == is.StewardMachine }
+	sameKind := func(was, is plan.Node) bool { return was.Kind() == is.Kind() }
 	switch {
 	case next.Features < current.Features:
 		return errOlderCommand
@@ -425,6 +425,9 @@ func (s *Service) checkUnneeded(ctx context.Context, p *plan.Plan, node unit.Nod
 		case h.Books.HoldsFor(node): // Once it is retired, a refounding would not wait for it.
 			return needed("%q still holds quota from steward %q, until its reservations end", name, steward)
 		}
+	}
+	if p.Nodes[node].IsStandby() {
+		return s.checkStandbyUnneeded(ctx, p, node, stewards, order)
 	}
 	switch r, err := s.askWithin(ctx, askTimeout, node, question{Topic: topicEdge}); {
 	case err != nil && order.DiskLost:

@@ -26,7 +26,9 @@ func findProblems(c *v1.GetClusterResponse, more ...edgeProblem) (problems []*v1
 		var names []string
 		var horizon, short time.Time
 		for _, e := range c.Edges {
-			if e.StewardMachine != kind.machines || !kind.has(e) {
+			// A standby's other faults cost callers nothing, and show as its edge's being unpaired.
+			spared := e.StandbyOf != "" && len(e.AwaitedBackups) == 0 && e.Health != v1.Health_HEALTH_DRAINING
+			if e.StewardMachine != kind.machines || spared || !kind.has(e) {
 				continue
 			}
 			names = append(names, e.Id)
@@ -89,6 +91,7 @@ func silent(nodes []*v1.EdgeSummary) []string {
 	for _, n := range nodes {
 		switch {
 		case n.Answers, n.Unasked, n.Health == v1.Health_HEALTH_OK, n.Health == v1.Health_HEALTH_FENCED, n.Health == v1.Health_HEALTH_MEMORY_FULL, n.Health == v1.Health_HEALTH_NO_PATH:
+		case n.StandbyOf != "", n.Pair.GetLeader() == n.Id:
 		case n.StewardMachine:
 			machines = append(machines, n.Id)
 		default:
@@ -285,7 +288,7 @@ var edgeProblems = []edgeProblem{{
 	has:  func(e *v1.EdgeSummary) bool { return e.Health == v1.Health_HEALTH_SILENT && e.Answers },
 	text: "These edges run, but are out of touch with a steward", cost: "They admit only from the quota that they hold.", critical: true,
 	remedy: fixed("Mend the network, or give the steward its leader back."),
-}, {
+}, lostPair, {
 	has: is(v1.Health_HEALTH_STOPPED), text: "These edges have been stopped", cost: "Their reservations stand, and their slack has been offered back.",
 	remedy: fixed("Start them, or remove them with 'headroom retire'."),
 }, {

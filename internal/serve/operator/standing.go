@@ -34,6 +34,11 @@ type standing struct {
 	unwitnessed bool // It is fenced, and is the only voter of some steward.
 	unvouched   bool // It has lost nothing, but has heard that a refounded steward keeps its fence.
 	ordered     bool // It has an order to end fences that is not carried out.
+
+	leader     *view.Edge // Set if it has a standby, and the half that leads has answered.
+	unled      bool       // The half that the stewards last heard lead was asked, and has not said that it does.
+	standby    bool       // It is one, and so has no accounts.
+	vouchedFor bool       // It is a standby that need not be asked.
 }
 
 func standingsOf(p *plan.Plan, stewards []heard) []standing {
@@ -66,6 +71,7 @@ func standingsOf(p *plan.Plan, stewards []heard) []standing {
 		}
 	}
 	markPathless(p, stewards, edges)
+	vouchForStandbys(p, edges)
 	return edges
 }
 
@@ -92,18 +98,26 @@ func (s *standing) add(e view.Standing) {
 }
 
 // answers reports whether the node is known to run.
-func (s *standing) answers() bool { return s.own != nil || s.accounts > 0 && !s.silent && !s.asked }
+func (s *standing) answers() bool {
+	mayBeDead := s.OnStandby && s.Unpaired // The stewards hear only from the other half.
+	return !mayBeDead && (s.own != nil || s.accounts > 0 && !s.silent && !s.asked)
+}
 
 // isUnclear reports whether the stewards' word leaves it open whether the node runs, or whether it admits.
-func (s *standing) isUnclear() bool { return s.accounts == 0 || s.silent || s.leaderless }
+func (s *standing) isUnclear() bool {
+	return s.accounts == 0 && !s.vouchedFor || s.silent || s.leaderless || s.unled
+}
 
 // worthAsking lists the nodes whose own word would add to the stewards', with those first of which least is known.
 func worthAsking(p *plan.Plan, edges []standing) []unit.NodeID {
-	var machines, unheard, fenced, unsure []unit.NodeID
+	var machines, unheard, fenced, unsure, pairs []unit.NodeID
 	for _, id := range mixed(p.Unretired()) {
 		switch e := &edges[id]; {
 		case p.Nodes[id].StewardMachine:
 			machines = append(machines, id)
+		case e.vouchedFor:
+		case e.standby:
+			pairs = append(pairs, p.Halves(id)...)
 		case e.accounts == 0, e.silent:
 			unheard = append(unheard, id)
 		case e.isFenced():
@@ -112,12 +126,13 @@ func worthAsking(p *plan.Plan, edges []standing) []unit.NodeID {
 			unsure = append(unsure, id)
 		}
 	}
-	return slices.Concat(machines, unheard, fenced, unsure)
+	return slices.Concat(machines, unheard, fenced, pairs, unsure)
 }
 
 // addOwnWords adds what a search has heard from the nodes themselves, which tells the dark from the stuck.
 func addOwnWords(f *search, edges []standing) {
-	for id, h := range f.words {
+	doubtLeaders(f.p, f.words, edges)
+	for id, h := range leadersWords(f.p, f.words, edges) {
 		e := &edges[id]
 		e.asked, e.otherRelease = e.isUnclear(), h.isOtherRelease()
 		if h.err != nil {
@@ -128,6 +143,9 @@ func addOwnWords(f *search, edges []standing) {
 		e.InDoubt, e.Paths, e.FencedPaths = h.Edge.InDoubt, h.Edge.Paths, h.Edge.FencedPaths
 		e.Overdue = h.Edge.Overdue
 		e.spoke, e.Stranded, e.StrandedRate = true, h.Edge.Stranded, h.Edge.StrandedRate
+		if h.leadsPair() {
+			e.leader = h.Edge
+		}
 		if e.asked {
 			e.own = h.Edge
 			e.Release, e.Rejects = h.Release, h.Edge.Rejects
@@ -151,12 +169,17 @@ func (s *standing) describe(p *plan.Plan, id unit.NodeID, now time.Time) *v1.Edg
 		QuotaKbps: float64(s.quota), Fenced: s.fenced, Awaited: s.awaited, Horizon: timestamp(s.horizon), ShortHorizon: timestamp(s.soon), Rejects: describeRejects(s.Rejects),
 		StewardMachine: n.StewardMachine, Unasked: s.isUnclear() && !s.asked, Forfeited: s.forfeited && s.holdsNothing(),
 	}
-	if s.Release != "" && !n.StewardMachine { // Such a machine has no quota to fence.
+	if out.Pair = s.describePair(p, id); n.IsStandby() {
+		out.StandbyOf = p.Nodes[*n.StandbyOf].Name
+	} else if out.Health == v1.Health_HEALTH_OK && p.WantsPair(id) && !out.Pair.Paired {
+		out.Health = v1.Health_HEALTH_UNPAIRED
+	}
+	if s.Release != "" && n.IsEdge() { // No other node has quota to fence.
 		out.PowerLoss = describePowerLoss(s.DiskTrusted)
 	}
 	if s.own != nil {
 		out.Answers, out.Waiting, out.AwaitedBackups, out.AwaitedHome = true, s.own.Waiting, nodeNames(p, s.own.Awaited), awaitedHome(p, s.own)
-		out.AdmitsNothing = !n.StewardMachine && HindranceOf(s.own) != Unhindered
+		out.AdmitsNothing = n.IsEdge() && HindranceOf(s.own) != Unhindered
 		if s.own.Stage == view.Alone {
 			out.AloneUntil = timestamp(s.own.SpendsUntil)
 		}
@@ -189,7 +212,7 @@ func (s *standing) condition() v1.Health {
 		return v1.Health_HEALTH_LOG_FULL
 	case current && s.DiskStalled:
 		return v1.Health_HEALTH_DISK_STALLED
-	case s.own != nil && !s.own.Ready:
+	case s.own != nil && !s.own.Ready && !s.own.StandsBy():
 		return v1.Health_HEALTH_WAITING
 	case current && s.ClockSuspect:
 		return v1.Health_HEALTH_CLOCK_SUSPECT
@@ -202,7 +225,7 @@ func (s *standing) condition() v1.Health {
 	case s.MemoryFull:
 		return v1.Health_HEALTH_MEMORY_FULL
 	case s.leaderless && s.own == nil:
-	case s.accounts > 0, s.own != nil && len(s.own.Accounts) == 0: // A node with no paths has no stewards.
+	case s.accounts > 0, s.vouchedFor, s.standby && s.own != nil, s.own != nil && len(s.own.Accounts) == 0: // A node with no paths has no stewards.
 		if s.pathless {
 			return v1.Health_HEALTH_NO_PATH
 		}

@@ -29,7 +29,7 @@ func markPathless(p *plan.Plan, stewards []heard, edges []standing) {
 	whole := func(path plan.Path) bool { return !slices.ContainsFunc(path.Current(down), down) }
 	for id := range p.Nodes {
 		n := &p.Nodes[id]
-		edges[id].pathless = n.State == plan.Active && !n.StewardMachine && !slices.ContainsFunc(n.Paths, whole)
+		edges[id].pathless = n.State == plan.Active && n.IsEdge() && !slices.ContainsFunc(n.Paths, whole)
 	}
 }
 
@@ -43,7 +43,7 @@ func sumStranded(c *v1.GetClusterResponse, p *plan.Plan, edges []standing) {
 	c.Stranded = new(v1.Stranded)
 	for i, id := range p.Unretired() {
 		switch e := &edges[id]; {
-		case p.Nodes[id].StewardMachine:
+		case !p.Nodes[id].IsEdge():
 		case e.knowsStranded(p):
 			c.Edges[i].Stranded, c.Edges[i].StrandedKbps = uint32(e.Stranded), float64(e.StrandedRate)
 			c.Stranded.Reservations += float64(e.Stranded)

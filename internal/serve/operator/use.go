@@ -12,7 +12,7 @@ import (
 
 // GetUse implements AdminService.
 func (s *Service) GetUse(ctx context.Context, r *v1.GetUseRequest) (*v1.GetUseResponse, error) {
-	id, err := findNode(s.node.Plan(), r.Edge)
+	id, err := s.findLeadingHalf(ctx, s.node.Plan(), r.Edge)
 	if err != nil {
 		return nil, err
 	}

@@ -23,7 +23,7 @@ func (a *addressee) check(header func(name string) string) error {
 	edge, subscriber := strings.TrimSpace(header(api.EdgeHeader)), header(api.SubscriberHeader)
 	p := a.backend.Plan()
 	self := p.Nodes[a.backend.Self()].Name
-	if edge != "" && edge != self {
+	if edge != "" && edge != self && edge != p.Nodes[p.EdgeOf(a.backend.Self())].Name {
 		return api.WrongEdge("the call is for %.64q, and this is %s", edge, self)
 	}
 	if subscriber == "" {
@@ -40,7 +40,7 @@ func (a *addressee) subscribersUnder(p *plan.Plan) *subscribers {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.served == nil || a.served.plan != p {
-		a.served = subscribersOf(p, a.backend.Self())
+		a.served = subscribersOf(p, p.EdgeOf(a.backend.Self()))
 	}
 	return a.served
 }

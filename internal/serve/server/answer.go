@@ -1,6 +1,7 @@
 package server
 
 import (
+	"headroom/api"
 	"strings"
 	"time"
 
@@ -29,6 +30,7 @@ var failures = [call.Outcomes]reason.Reason{
 	call.Outdated:    reason.RevisionMoved,
 	call.Denied:      reason.NotAllowed,
 	call.Aborted:     reason.BatchFailed,
+	call.NotLeader:   reason.NotLeader,
 	call.Unsupported: reason.UpgradeUnfinished,
 }
 
@@ -69,6 +71,9 @@ var released = &v1.Result{Result: &v1.Result_Released{Released: &v1.ReleaseRespo
 func failed(a *call.Answer) bool { return a.Outcome.Failed() }
 
 func cause(a *call.Answer) string {
+	if a.Outcome == call.NotLeader {
+		return api.NotLeader
+	}
 	return strings.ToValidUTF8(a.Cause[:min(len(a.Cause), maxCauseBytes)], "\uFFFD")
 }
 

@@ -51,7 +51,11 @@ func (a *admission) quickBatch(c *rpc.Call, request []byte) {
 	}
 	g := a.newBatchGroup(c.Context())
 	g.addOwned(m, func(b *batch) {
-		c.Reply(&b.response)
+		if missedLeader(&b.response) {
+			c.Fail(api.ErrNotLeader)
+		} else {
+			c.Reply(&b.response)
+		}
 		b.recycle()
 	})
 	g.submit()
@@ -106,6 +110,9 @@ func (a *admission) blockingBatch(ctx context.Context, m *v1.BatchRequest) (*v1.
 	g.rest(ctx)
 	if err := wait(ctx, answered); err != nil {
 		return nil, err
+	}
+	if missedLeader(&b.response) {
+		return nil, api.ErrNotLeader
 	}
 	return &b.response, nil
 }
@@ -229,6 +236,9 @@ func (p *piece) Answer(i int, a *call.Answer) {
 	s := p.slots[i]
 	p.slots[i] = slot{} // A batch that waits must not keep the group's others in memory.
 	b := s.batch
+	if a.Outcome == call.NotLeader && p.stream != nil { // Nothing later may overtake it, should the lead come back.
+		p.stream.end(api.ErrNotLeader)
+	}
 	if s.op == call.Atomic {
 		b.takeAtomic(a)
 	} else {

@@ -37,6 +37,7 @@ var expiry = time.Date(2030, 5, 1, 12, 0, 0, 0, time.UTC)
 type stub struct {
 	Core
 	plan atomic.Pointer[plan.Plan]
+	self atomic.Uint32
 
 	mu         sync.Mutex
 	edge       view.Edge
@@ -74,7 +75,7 @@ func (s *stub) changePlan(change func(*plan.Plan)) {
 	s.plan.Store(&next)
 }
 
-func (s *stub) Self() unit.NodeID        { return 0 }
+func (s *stub) Self() unit.NodeID        { return unit.NodeID(s.self.Load()) }
 func (s *stub) Plan() *plan.Plan         { return s.plan.Load() }
 func (s *stub) Edge() view.Edge          { return s.edge }
 func (s *stub) Hosted() []unit.StewardID { return nil }

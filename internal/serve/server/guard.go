@@ -70,6 +70,7 @@ type guard struct {
 	log                       *slog.Logger
 	planNews                  planNews
 	addressee                 addressee
+	half                      *half
 	parties                   *parties
 
 	keyring  atomic.Pointer[keyring]
@@ -176,7 +177,7 @@ func (g *guard) admit(ctx context.Context, path string, header func(name string)
 	if err != nil {
 		return nil, err
 	}
-	return who.calls(ctx), g.addressee.check(header)
+	return who.calls(ctx), cmp.Or(g.addressee.check(header), g.half.check(path))
 }
 
 // recognize returns the caller if check is sure to pass a call, and otherwise nil. Either way, from now

@@ -28,7 +28,7 @@ const (
 )
 
 // health says whether the edge can admit. One that is cut off still can, and so can one with a steward away. One that is draining counts as
-// healthy too, since callers must still reach it to release.
+// healthy too, since callers must still reach it to release. Of a pair, only the half that leads is healthy.
 type health struct {
 	healthpb.UnimplementedHealthServer
 	backend  Backend
@@ -39,6 +39,7 @@ type health struct {
 
 	mu     sync.Mutex
 	looked time.Time
+	during <-chan struct{} // The lead was this at that look.
 	seen   healthpb.HealthCheckResponse_ServingStatus
 }
 
@@ -77,11 +78,11 @@ func (h *health) status() healthpb.HealthCheckResponse_ServingStatus {
 	return healthpb.HealthCheckResponse_SERVING
 }
 
-func (h *health) recentStatus() healthpb.HealthCheckResponse_ServingStatus {
+func (h *health) recentStatus(during <-chan struct{}) healthpb.HealthCheckResponse_ServingStatus {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if time.Since(h.looked) >= healthPoll/2 || h.stopping.Err() != nil {
-		h.seen, h.looked = h.status(), time.Now()
+	if time.Since(h.looked) >= healthPoll/2 || h.stopping.Err() != nil || h.during != during {
+		h.seen, h.looked, h.during = h.status(), time.Now(), during
 	}
 	return h.seen
 }
@@ -118,8 +119,9 @@ func (h *health) Watch(r *healthpb.HealthCheckRequest, stream healthpb.Health_Wa
 	r.Reset() // A stranger's request may be large.
 	for {
 		stopping, now := h.stopping.Err() != nil, healthpb.HealthCheckResponse_SERVICE_UNKNOWN
+		_, leadChanged := h.guard.half.lead.get()
 		if known {
-			now = h.recentStatus()
+			now = h.recentStatus(leadChanged)
 		}
 		if now != last {
 			last = now
@@ -132,6 +134,7 @@ func (h *health) Watch(r *healthpb.HealthCheckRequest, stream healthpb.Health_Wa
 		}
 		select {
 		case <-time.After(healthPoll):
+		case <-leadChanged:
 		case <-h.stopping.Done():
 		case <-stream.Context().Done():
 			return status.FromContextError(stream.Context().Err()).Err()

@@ -33,6 +33,7 @@ import (
 // Config is what a server needs.
 type Config struct {
 	Backend Backend
+	Lead    *Lead // It may be nil for a node that never has a partner.
 	// With TLS, every caller but a health check needs a token. Without it the server speaks plain text and
 	// asks for a token only for admin calls, which is allowed only on loopback.
 	TLS *tls.Config
@@ -84,6 +85,7 @@ func New(c Config) (*Server, error) {
 	s.operator.Log, s.operator.Pause, s.operator.Identity = c.Log, pause, c.Identity
 	s.operator.KeepExportsIn(c.ExportsFile)
 	s.stopping, s.stop = context.WithCancel(context.Background())
+	guard.half = &half{backend: c.Backend, lead: cmp.Or(c.Lead, new(Lead)), stopping: s.stopping}
 	registry := metrics.New(c.Backend, c.Backend.Traffic, c.CertExpires, pause)
 	if c.Timings != nil {
 		registry.Add(c.Timings)
@@ -123,6 +125,7 @@ func New(c Config) (*Server, error) {
 	admission.register(s.http2, routes)
 	routes.operator(s.http2, s.operator)
 	routes.directory(s.http2, c.Backend, s.operator, parties.operators.readers)
+	guard.half.register(s.http2, routes)
 	routes.health(health)
 	routes.mux.Handle("GET /metrics", guard.protect("/metrics", registry.Handler()))
 	routes.mux.Handle("GET /targets", guard.protect("/targets", &targets{plan: c.Backend.Plan, pause: pause}))

@@ -121,6 +121,11 @@ func (a *admission) serveStream(stream batchStream) error {
 	p.load, p.done = callerOf(stream.Context()).party.streamLoad, p.answered
 	defer context.AfterFunc(allowed, func() { p.end(context.Cause(allowed)) })()
 	go p.read() // It ends with the stream's context at the latest, which ends when this returns.
+	go func() {
+		if deposed := a.guard.half.awaitDeposed(stream.Context()); deposed {
+			p.end(api.ErrNotLeader)
+		}
+	}()
 	if err := p.write(); !errors.Is(err, io.EOF) {
 		return err
 	}
