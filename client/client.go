@@ -70,11 +70,12 @@ type line interface {
 // Client is a connection to one edge. It is safe for concurrent use, reconnects by itself, and follows the leader of an edge with a standby.
 // Calls of Reserve, Extend and Release that are made at the same time share batches, and each keeps its own outcome.
 type Client struct {
-	// Admission, Status and Directory make single attempts. In a client from New, the last two
+	// Admission, Status, Directory and Rejections make single attempts. In a client from New, the last two
 	// speak to the node at the address given, whether or not that leads.
-	Admission v1.AdmissionServiceClient
-	Status    v1.StatusServiceClient
-	Directory v1.DirectoryServiceClient
+	Admission  v1.AdmissionServiceClient
+	Status     v1.StatusServiceClient
+	Directory  v1.DirectoryServiceClient
+	Rejections v1.RejectionServiceClient
 
 	options Options
 	conn    line
@@ -193,6 +194,7 @@ func newClient(conn line, connect func(context.Context) (*Line, error), o Option
 
 func (c *Client) use(conn line) {
 	c.Admission, c.Status, c.Directory = v1.NewAdmissionServiceClient(conn), v1.NewStatusServiceClient(conn), v1.NewDirectoryServiceClient(conn)
+	c.Rejections = v1.NewRejectionServiceClient(conn)
 	c.conn, c.renewer, c.shared, c.dates = conn, newRenewer(c.Admission), &sharer{edge: c.Admission}, new(dating.Clock)
 }
 

@@ -15,7 +15,7 @@ func newExportCommand() *cobra.Command {
 		from               target
 		address, statePath string
 		options            export.TargetOptions
-		once               bool
+		once, rejections   bool
 	)
 	cmd := &cobra.Command{
 		Use:   "export --to TARGET --state FILE",
@@ -27,6 +27,8 @@ TARGET is one of:
   -                             JSON lines on standard output
   nats://HOST[:PORT][/SUBJECT]  a JetStream stream, which is made if none takes SUBJECT (default ` + export.DefaultSubject + `)
   https://HOST/PATH             a webhook, which gets a POST for each event
+
+An edge keeps its rejections only in memory, so --rejections wants an export that runs all the time.
 
 With --once it stops when it has caught up. It fails if an edge or the target has not answered for ` + export.DefaultPatience.String() + `,
 or if events were gone before it read them. A tail that an edge may have lost is no failure.`,
@@ -51,7 +53,7 @@ or if events were gone before it read them. A tail that an edge may have lost is
 				return err
 			}
 			defer state.Close()
-			return export.Run(cmd.Context(), export.Config{Fleet: fleet, Target: to, State: state, Log: log, Once: once, Patience: export.DefaultPatience})
+			return export.Run(cmd.Context(), export.Config{Fleet: fleet, Target: to, State: state, Log: log, Rejections: rejections, Once: once, Patience: export.DefaultPatience})
 		},
 	}
 	from.registerFleet(cmd, nodedir.ClientFile)
@@ -59,6 +61,7 @@ or if events were gone before it read them. A tail that an edge may have lost is
 	flags.StringVar(&address, "to", "", "deliver the events to this `TARGET`")
 	flags.StringVar(&statePath, "state", "", "keep each edge's cursor in this `FILE`, which is made if it is missing")
 	flags.BoolVar(&once, "once", false, "stop when the export has caught up")
+	flags.BoolVar(&rejections, "rejections", false, "also send an event for each id that was refused, once however often it was retried")
 	flags.IntVar(&options.Batch, "batch", 0, "post up to `N` events in one request, to a webhook that takes CloudEvents batches")
 	flags.StringVar(&options.Credential, "target-credential", "", "the `FILE` with a webhook's bearer token, or a NATS user's .creds")
 	cobra.CheckErr(cmd.MarkFlagRequired("to"))

@@ -41,6 +41,8 @@ type Config struct {
 	State  *State
 	Log    *slog.Logger // It is told of every gap.
 
+	Rejections bool // It also sends an event for each id that was refused.
+
 	Once     bool          // The export ends when it has caught up with every edge.
 	Patience time.Duration // With Once, it gives up on an edge or a target that has failed for this long.
 }

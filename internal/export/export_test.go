@@ -31,6 +31,7 @@ import (
 type fakeEdge struct {
 	v1.UnimplementedAdmissionServiceServer
 	v1.UnimplementedStatusServiceServer
+	rejections  v1.RejectionServiceServer
 	first, last uint64
 	version     uint32
 	refusal     error
@@ -76,6 +77,7 @@ type trial struct {
 	options            TargetOptions
 	patience           time.Duration
 	olderNodes         bool
+	rejections         bool
 	out, told          bytes.Buffer
 }
 
@@ -101,6 +103,9 @@ func (r *trial) run(edges ...*fakeEdge) error {
 		s := grpc.NewServer()
 		v1.RegisterAdmissionServiceServer(s, e)
 		v1.RegisterStatusServiceServer(s, e)
+		if e.rejections != nil {
+			v1.RegisterRejectionServiceServer(s, e.rejections)
+		}
 		go func() { _ = s.Serve(l) }()
 		defer s.Stop()
 		directory.Nodes = append(directory.Nodes, &v1.DirectoryNode{Id: fmt.Sprint("e", i), Url: "http://" + l.Addr().String()})
@@ -116,7 +121,7 @@ func (r *trial) run(edges ...*fakeEdge) error {
 		return err
 	}
 	defer state.Close()
-	return Run(r.Context(), Config{Fleet: fleet, Target: to, State: state, Log: slog.New(slog.NewTextHandler(&r.told, nil)), Once: true, Patience: r.patience})
+	return Run(r.Context(), Config{Fleet: fleet, Target: to, State: state, Log: slog.New(slog.NewTextHandler(&r.told, nil)), Rejections: r.rejections, Once: true, Patience: r.patience})
 }
 
 func (r *trial) fails(err error, saying string) {

@@ -60,13 +60,16 @@ func (f *follower) run(ctx context.Context) outcome {
 	defer f.noteRefusal(false)
 	o, cursor := outcome{edge: f.edge}, f.place.Cursor
 	pages := make(chan *v1.ListEventsResponse)
-	var both errgroup.Group
-	both.Go(func() (err error) {
+	var parts errgroup.Group
+	if from := f.place.Rejections; f.Rejections {
+		parts.Go(func() error { return f.followRejections(ctx, from) })
+	}
+	parts.Go(func() (err error) {
 		defer close(pages)
 		o.version, err = f.readAll(ctx, cursor, pages)
 		return err
 	})
-	both.Go(func() error {
+	parts.Go(func() error {
 		for page := range pages {
 			if err := f.pass(ctx, page); err != nil {
 				return err // The context has ended, and so will the reading.
@@ -79,15 +82,15 @@ func (f *follower) run(ctx context.Context) outcome {
 		}
 		return nil
 	})
-	o.err = both.Wait()
+	o.err = parts.Wait()
 	return o
 }
 
 // readAll passes on the pages after a cursor. With Once it stops at the present, and returns the edge's version of the topology.
 func (f *follower) readAll(ctx context.Context, cursor string, pages chan<- *v1.ListEventsResponse) (version uint32, _ error) {
 	for {
-		edges := max(len(f.Fleet.Directory().Edges()), 1)
-		request := &v1.ListEventsRequest{After: cursor, PastGaps: true, PageSize: uint32(min(max(fleetPage/edges, leastPageSize), call.MaxPageSize))}
+		size, rest := f.pace()
+		request := &v1.ListEventsRequest{After: cursor, PastGaps: true, PageSize: size}
 		page, err := ask(ctx, f, func(ctx context.Context, c *client.Client) (*v1.ListEventsResponse, error) {
 			page, err := c.Admission.ListEvents(ctx, request)
 			if len(page.GetEvents()) > 0 && page.Events[0].Sequence == 0 {
@@ -120,11 +123,17 @@ func (f *follower) readAll(ctx context.Context, cursor string, pages chan<- *v1.
 			})
 			return edge.GetPlanVersion(), err
 		case caughtUp:
-			if err := sleep(ctx, max(leastRest, time.Duration(edges)*restPerEdge)); err != nil {
+			if err := sleep(ctx, rest); err != nil {
 				return 0, err
 			}
 		}
 	}
+}
+
+// pace is how much to ask for at once, and how long to rest when the edge has no more.
+func (f *follower) pace() (pageSize uint32, rest time.Duration) {
+	edges := max(len(f.Fleet.Directory().Edges()), 1)
+	return uint32(min(max(fleetPage/edges, leastPageSize), call.MaxPageSize)), max(leastRest, time.Duration(edges)*restPerEdge)
 }
 
 // ask repeats a call until the edge answers it.

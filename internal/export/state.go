@@ -68,6 +68,8 @@ type place struct {
 	Sequence uint64 `json:"sequence,string"`   // This is the last event's, or the last of a lost tail after that.
 	Begun    bool   `json:"begun,omitempty"`   // The export has reached an event or the present, so it should have had whatever is missing from here on.
 	Retired  bool   `json:"retired,omitempty"` // The edge has left the topology, and that has been told.
+
+	Rejections feedPlace `json:"rejections,omitzero"`
 }
 
 // OpenState reads a state file, or makes one, and keeps other exports from it until Close.
@@ -188,7 +190,7 @@ func (s *State) advance(edge string, p place) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	before := s.stored.Edges[edge]
-	p.Retired = before.Retired
+	p.Retired, p.Rejections = before.Retired, before.Rejections
 	s.stored.Edges[edge], s.changed = p, s.changed || p != before
 }
 

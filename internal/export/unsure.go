@@ -49,7 +49,7 @@ type stretch struct {
 func withProgress(unsure []stretch, from, to map[string]place, r receipt) []stretch {
 	next := stretch{From: map[string]place{}, Receipt: r, EndedAt: time.Now()}
 	for edge, p := range to {
-		if p.Sequence != from[edge].Sequence {
+		if p.Sequence != from[edge].Sequence || p.Rejections != from[edge].Rejections {
 			next.From[edge] = from[edge]
 		}
 	}
@@ -98,7 +98,7 @@ func (s *State) resume(t Target) {
 }
 
 func (s *storedState) hasProgress() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(s.Edges)), func(p place) bool { return p.Sequence > 0 })
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.Edges)), func(p place) bool { return p.Sequence > 0 || p.Rejections.After > 0 })
 }
 
 // doubtAll leaves no place sure, while no follower runs. It returns the retired edges of which only the last events are kept.

@@ -25,6 +25,7 @@ type refusals struct {
 	mu         sync.Mutex
 	counts     map[refusal]uint64
 	firstClass uint64 // It has a series from the start, since Prometheus takes no series' first value for a rise.
+	byLink     refusedCounts
 }
 
 type refusal struct{ tenant, class, reason string }
@@ -71,6 +72,7 @@ func (r *refusals) collectCounts(out chan<- prometheus.Metric) {
 	counts, first := maps.Clone(r.counts), r.firstClass
 	r.mu.Unlock()
 	emit(out, firstClass, first)
+	r.byLink.collect(out)
 	for key, count := range counts {
 		emit(out, tenantRejects, count, key.tenant, key.class, key.reason)
 	}

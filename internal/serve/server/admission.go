@@ -10,6 +10,7 @@ import (
 	"headroom/api/reason"
 	"headroom/internal/core/call"
 	"headroom/internal/serve/metrics"
+	"headroom/internal/serve/refused"
 	"headroom/internal/serve/rpc"
 )
 
@@ -23,6 +24,7 @@ type admission struct {
 	stopping context.Context
 
 	rejections  *rejections
+	feed        *refused.Feed
 	dates       dateRequests
 	longestHold time.Duration
 	contest     contest
@@ -43,6 +45,7 @@ func (a *admission) register(s *rpc.Server, r routes) {
 	servePages(a, s, r, v1.AdmissionService_List_FullMethodName, listRequest, listResponse)
 	servePages(a, s, r, v1.AdmissionService_ListEvents_FullMethodName, listEventsRequest, listEventsResponse)
 	serveLong(s, r, v1.AdmissionService_ListRejections_FullMethodName, pageReads, a.listRejections)
+	a.registerRefused(s, r)
 
 	s.RegisterQuick(v1.AdmissionService_Batch_FullMethodName, a.guard.confirming(begun(a.quickBatch)))
 	forClients(r, v1.AdmissionService_Batch_FullMethodName, a.connectBatch, encodedOptions)
@@ -83,9 +86,9 @@ func (a *admission) prepare(who *caller, r *call.Request, flaw flaw, room room) 
 }
 
 // refuse counts an answer that the API gives by itself, and returns it.
-func (a *admission) refuse(r *call.Request, refused *call.Answer) *call.Answer {
-	a.answered(r.Op, withRequest(*refused, r))
-	return refused
+func (a *admission) refuse(r *call.Request, answer *call.Answer) *call.Answer {
+	a.answered(r.Op, withRequest(*answer, r))
+	return answer
 }
 
 // withRequest makes an error say what was asked for, as the edge's own decisions do.
@@ -109,4 +112,5 @@ func (a *admission) answered(op call.Op, answer *call.Answer) {
 func (a *admission) turnedDown(op call.Op, answer *call.Answer) {
 	a.calls.TurnedDown(a.backend.Plan(), answer)
 	a.rejections.add(op, answer)
+	a.noteRefused(op, answer)
 }

@@ -42,6 +42,7 @@ func (a *admission) awaitsDate(answer *call.Answer) bool {
 	own := withRequest(*answer, &call.Request{
 		ID: kept(r.ID), Tenant: unit.Tenant(kept(string(r.Tenant))), Owner: kept(r.Owner), Class: kept(r.Class), Path: kept(r.Path), Rate: r.Rate,
 	})
+	own.Reservation.Links = r.Links
 	return d.held.Hold(idIn(own), own)
 }
 

@@ -1,0 +1,183 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	v1 "headroom/api/headroomv1"
+)
+
+// This file copies the ids that an edge has refused. The edge keeps those only in memory, so no retirement waits for them. See journal/refused-ids.md.
+
+const (
+	rejectedType = "headroom.request.rejected"
+	missingType  = "headroom.rejections.missing"
+)
+
+var errNoRejections = errors.New("its release keeps no rejections for an export; upgrade it")
+
+// feedPlace is how far the target has an edge's refusals.
+type feedPlace struct {
+	Feed  string `json:"feed"`
+	After uint64 `json:"after,string"`
+	Since int64  `json:"since"` // The last of them was then, or else the feed began then, in Unix milliseconds.
+}
+
+func (s *State) advanceRejections(edge string, to feedPlace) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if p := s.stored.Edges[edge]; p.Rejections != to {
+		p.Rejections = to
+		s.stored.Edges[edge], s.changed = p, true
+	}
+}
+
+// followRejections goes on until the context ends, or with Once until the target has all that the edge had at its first answer.
+func (f *follower) followRejections(ctx context.Context, at feedPlace) error {
+	reading := trouble{log: f.log.With("reading", "rejections")}
+	var goal feedPlace
+	for {
+		var page *v1.ListRefusedResponse
+		size, rest := f.pace()
+		err := f.persist(ctx, &reading, func() (_ bool, err error) {
+			page, err = f.listRefused(ctx, &v1.ListRefusedRequest{Feed: at.Feed, After: at.After, PageSize: size})
+			return false, err
+		})
+		if err == nil {
+			at, err = f.passRejections(ctx, at, page)
+		}
+		if err != nil {
+			return err
+		}
+		if f.State.advanceRejections(f.edge, at); goal.Feed != page.Feed {
+			goal = feedPlace{Feed: page.Feed, After: page.Latest}
+		}
+		if f.Once && at.After >= goal.After {
+			return nil
+		}
+		if len(page.Refused) < int(size) {
+			if err := sleep(ctx, rest); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (f *follower) listRefused(ctx context.Context, request *v1.ListRefusedRequest) (*v1.ListRefusedResponse, error) {
+	edge, err := f.Fleet.Edge(f.edge)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	switch page, err := edge.Rejections.ListRefused(ctx, request); {
+	case status.Code(err) == codes.Unimplemented:
+		return nil, errNoRejections
+	case err != nil:
+		return nil, errors.New(status.Convert(err).Message())
+	default:
+		return page, nil
+	}
+}
+
+// passRejections tells the operator and the target of what is missing before a page, and then delivers the page.
+func (f *follower) passRejections(ctx context.Context, at feedPlace, page *v1.ListRefusedResponse) (feedPlace, error) {
+	var notices []Event
+	begun := at.Feed != ""
+	if page.Feed != at.Feed {
+		if begun {
+			f.log.Warn("rejections may be missing: another process answers for the edge, and the earlier one had them only in memory", "since", time.UnixMilli(at.Since).UTC())
+			notices = append(notices, f.encoder.missing(at.Feed, "end", at.Since, timestamppb.Now(), 0))
+		}
+		at = feedPlace{Feed: page.Feed, Since: page.BeganAt.AsTime().UnixMilli()}
+	}
+	if page.Missed > 0 {
+		until := timestamppb.Now()
+		if len(page.Refused) > 0 {
+			until = page.Refused[0].At
+		}
+		notices = append(notices, f.encoder.missing(at.Feed, fmt.Sprintf("%d-%d", at.After+1, at.After+page.Missed), at.Since, until, page.Missed))
+		if gap := fmt.Sprintf("%d rejections are missing, since later ones took their places before they were read", page.Missed); begun {
+			f.lose(f.edge, gap)
+		} else {
+			f.log.Warn("the export begins after a gap: " + gap)
+		}
+	}
+	if count := len(notices) + len(page.Refused); count > 0 {
+		err := f.handOver(ctx, count, func(from int, use func([]Event) error) error {
+			return use(slices.Concat(notices, f.encoder.rejected(page))[from:])
+		})
+		if err != nil {
+			return at, err
+		}
+	}
+	if at.After = page.Next; len(page.Refused) > 0 {
+		at.Since = page.Refused[len(page.Refused)-1].At.AsTime().UnixMilli()
+	}
+	return at, nil
+}
+
+// begin appends the key of an event of a feed, and then that event up to its type. It returns where the key ends.
+func (c *encoder) begin(b []byte, feed, number, kind string) (_ []byte, keyEnd int) {
+	name := "rejected/" + feed + "/" + number
+	b = append(append(b, c.keyPrefix...), name...)
+	quoted := appendText(nil, "", name)
+	return appendText(append(append(append(b, c.beforeSequence...), quoted[1:len(quoted)-1]...), c.afterSequence...), `,"type":`, kind), len(b)
+}
+
+// rejected writes each refusal's data as the API's JSON has it.
+func (c *encoder) rejected(page *v1.ListRefusedResponse) []Event {
+	const usualBytes = 640
+	events, b := make([]Event, len(page.Refused)), make([]byte, 0, usualBytes*len(page.Refused))
+	for i, r := range page.Refused {
+		key, body := len(b), 0
+		b, body = c.begin(b, page.Feed, strconv.FormatUint(r.Number, 10), rejectedType)
+		if !strings.ContainsFunc(r.Id, barredFromAttributes) {
+			b = appendText(b, `,"subject":`, r.Id)
+		}
+		if r.Tenant != "" {
+			b = appendText(b, `,"tenant":`, r.Tenant)
+		}
+		b = appendTime(b, `,"time":`, r.At)
+		b = append(appendRefused(append(b, `,"datacontenttype":"application/json","data":`...), r), '}')
+		events[i] = Event{Key: b[key:body], JSON: b[body:]}
+	}
+	return events
+}
+
+func appendRefused(b []byte, r *v1.Refused) []byte {
+	b = appendTime(appendWord(b, `{"number":`, r.Number), `,"at":`, r.At)
+	for _, field := range [...][2]string{
+		{`,"call":`, r.Call}, {`,"id":`, r.Id}, {`,"tenant":`, r.Tenant}, {`,"owner":`, r.Owner}, {`,"class":`, r.Class}, {`,"path":`, r.Path},
+	} {
+		b = appendText(b, field[0], field[1])
+	}
+	b = append(b, `,"links":[`...)
+	for i, link := range r.Links {
+		b = appendText(b, ","[:min(i, 1)], link)
+	}
+	b = strconv.AppendUint(append(b, `],"kbps":`...), uint64(r.Kbps), 10)
+	b = appendText(appendText(appendText(b, `,"reason":`, r.Reason.String()), `,"link":`, r.Link), `,"fullClass":`, r.FullClass)
+	return append(strconv.AppendBool(append(b, `,"advisory":`...), r.Advisory), '}')
+}
+
+// missing is the notice of a stretch of time whose refusals the target may lack. A count of zero is not known.
+func (c *encoder) missing(feed, numbers string, since int64, until *timestamppb.Timestamp, count uint64) Event {
+	b, body := c.begin(nil, feed, numbers, missingType)
+	b = append(appendTime(b, `,"time":`, until), `,"datacontenttype":"application/json","data":`...)
+	b = appendTime(appendTime(b, `{"since":`, timestamppb.New(time.UnixMilli(since))), `,"until":`, until)
+	if count > 0 {
+		b = strconv.AppendUint(append(b, `,"count":`...), count, 10)
+	}
+	b = append(b, "}}"...)
+	return Event{Key: b[:body], JSON: b[body:]}
+}
