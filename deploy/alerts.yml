@@ -92,6 +92,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} could not prove that its disk is current, so its old quota is fenced."
 
+      - alert: HeadroomEdgeUnpaired
+        expr: min by (job, pair) (headroom_paired) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.pair }} is not paired with its standby, so it would stop with the machine that leads it."
+
       - alert: HeadroomNoBootMark
         expr: headroom_keeps_mark == 0
         for: 5m

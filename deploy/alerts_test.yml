@@ -448,3 +448,16 @@ tests:
         exp_alerts:
           - exp_labels: {job: headroom, link: core-1, severity: warning}
             exp_annotations: {summary: "Link core-1 holds more than its lowered capacity, until enough of its reservations end."}
+
+  - name: "HeadroomEdgeUnpaired, once for a pair, and not for a restart"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_paired{job="headroom", instance="a", pair="edge-1"}', values: 1 0x10}
+      - {series: 'headroom_paired{job="headroom", instance="b", pair="edge-1"}', values: 1 0x10}
+      - {series: 'headroom_paired{job="headroom", instance="c", pair="edge-2"}', values: 1x4 0 1x5}
+    alert_rule_test:
+      - alertname: HeadroomEdgeUnpaired
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: headroom, pair: edge-1, severity: warning}
+            exp_annotations: {summary: "edge-1 is not paired with its standby, so it would stop with the machine that leads it."}

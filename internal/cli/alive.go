@@ -14,15 +14,17 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 	"headroom/internal/host/peer"
 )
 
 // answersDirectly reports whether an edge that its peers cannot reach still runs. It knows of no address that has come since.
 func (a *admin) answersDirectly(p *plan.Plan, name string) bool {
 	id, ok := placement.NodeNamed(p, name)
-	if !ok {
-		return false
-	}
+	return ok && slices.ContainsFunc(p.Halves(id), func(half unit.NodeID) bool { return a.nodeAnswers(p, half) })
+}
+
+func (a *admin) nodeAnswers(p *plan.Plan, id unit.NodeID) bool {
 	n := &p.Nodes[id]
 	addresses := append(peer.OtherAddresses(n.APIAddr, n.FormerAPIs), n.APIAddr)
 	ctx, cancel := probeContext(a.cmd.Context(), addresses...)

@@ -101,7 +101,7 @@ func frozenByLink(p *plan.Plan, cluster *v1.GetClusterResponse) (map[unit.LinkID
 func (a *admin) askForUses(old *plan.Plan) (edges []unit.NodeID, uses map[unit.NodeID]view.Uses) {
 	var mutex sync.Mutex
 	uses = map[unit.NodeID]view.Uses{}
-	edges = slices.DeleteFunc(old.Unretired(), func(id unit.NodeID) bool { return old.Nodes[id].StewardMachine })
+	edges = slices.DeleteFunc(old.Unretired(), func(id unit.NodeID) bool { return !old.Nodes[id].IsEdge() })
 	// An edge that does not answer is named in the result, since a cut is rehearsed most when something is wrong.
 	_, _ = forEach(edges, func(id unit.NodeID) string { return old.Nodes[id].Name }, func(id unit.NodeID) error {
 		use, err := a.useOf(old, id)

@@ -94,7 +94,8 @@ func attestStatement(orders []*v1.AttestRequest) string {
 	}
 	if len(restoring) > 0 {
 		parts = append(parts, fmt.Sprintf(`These edges give up copies of their logs: %s.
-Each goes on with the newest log that it can read. The reservations, changes and events that only those copies have are lost for good.`, someOf(restoring)))
+Each goes on with the newest log that it can read. The reservations, changes and events that only those copies have are lost for good.
+If one of those copies is on the other half of a pair, you attest that its machine is off.`, someOf(restoring)))
 	}
 	if len(vouched) > 0 {
 		parts = append(parts, fmt.Sprintf(`These nodes have rebooted or been moved, and too few others can vouch for them: %s.

@@ -40,7 +40,7 @@ func (a *admin) draftAttestations(cluster *v1.GetClusterResponse, target string,
 		return err
 	})
 	oneEdge := isOneEdge(target) && !edges[0].StewardMachine
-	if err != nil && oneEdge { // Of many, some are expected to be dark.
+	if err != nil && oneEdge && len(edges) == 1 { // Of many, or of a pair, some are expected to be dark.
 		return nil, err
 	}
 	// To pick one meaning would leave the other for a repeat of the same command.

@@ -117,7 +117,7 @@ func checkInput(path string, largest unit.Kbps, memory int64) (checkResult, erro
 	}
 	s := &checkSummary{Edges: len(t.Edges), Regions: len(t.Regions()), Links: len(t.Links), Thin: []checkThin{}}
 	s.Stewards, s.Advised = len(t.Stewards), topology.StewardMachinesFor(len(t.Edges))
-	s.Neediest, s.Memory, s.spread = neediest.Name, placement.MiB(needs), spreadAdvice(t)
+	s.Neediest, s.Memory, s.spread = neediest.Name, placement.MiB(needs), spreadAdvice(t)+takeoverAdvice(t)
 	s.freeze, s.Trial = freezeAdvice(t), topology.TrialWarning(t.Trial)
 	s.naming = t.CheckNewNames(nil)
 	for _, e := range t.Edges {

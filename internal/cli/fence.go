@@ -209,7 +209,7 @@ func (a *admin) findFrozen(target string, keep bool) (found []frozen, skipped, e
 	if err != nil {
 		return nil, nil, err
 	}
-	edges = slices.DeleteFunc(edges, (*v1.EdgeSummary).GetStewardMachine)
+	edges = slices.DeleteFunc(edges, func(e *v1.EdgeSummary) bool { return e.StewardMachine || e.StandbyOf != "" })
 	var p *plan.Plan
 	if !keep { // The plan says where to look for an edge that seems dead. The folder may be old, or not at hand.
 		if p, _, err = a.newestPlan(); err != nil {
@@ -265,7 +265,7 @@ func needsItRunning(err error) error {
 // getReadyEdge gives an edge that has just started a while to check in, since only then is its fence known.
 func (a *admin) getReadyEdge(name string) (edge *v1.GetEdgeResponse, err error) {
 	_ = persist(a.cmd.Context(), adminPatience, func() error { // The caller explains an edge that is still not ready.
-		if edge, err = a.getEdge(name); err == nil && !edge.Ready {
+		if edge, err = a.getEdge(name); err == nil && !edge.Ready && !standsBy(edge) {
 			return status.Error(codes.Aborted, edge.Waiting)
 		}
 		return nil
@@ -279,6 +279,8 @@ func fencesOf(edge *v1.GetEdgeResponse, err error) ([]frozen, error) {
 		return nil, err
 	case edge.StewardMachine: // It holds no quota, however it started.
 		return nil, nil
+	case standsBy(edge):
+		return nil, fmt.Errorf("%s stands by, so any fence is with %s", edge.Id, edge.Pair.Leader)
 	case !edge.Ready:
 		return nil, fmt.Errorf("%s cannot tell yet what is fenced: it is waiting for %s", edge.Id, edge.Waiting)
 	case edge.DoubtUntil == nil && len(edge.Fences) == 0:

@@ -82,7 +82,8 @@ func selectEdges(cluster *v1.GetClusterResponse, target string) ([]*v1.EdgeSumma
 	var edges []*v1.EdgeSummary
 	var regions []string
 	for _, e := range cluster.Edges {
-		if target == everyEdge || isRegion && e.Region == region || e.Id == strings.TrimPrefix(target, topology.EdgePrefix) {
+		name := strings.TrimPrefix(target, topology.EdgePrefix)
+		if target == everyEdge || isRegion && e.Region == region || e.Id == name || e.StandbyOf == name && name != "" {
 			edges = append(edges, e)
 		}
 		if !slices.Contains(regions, e.Region) {

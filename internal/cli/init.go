@@ -57,6 +57,7 @@ A topology with an address off loopback must state trust_disk, for all nodes or 
 				return err
 			}
 			warnOfAuthority(cmd, authority, pki.DefaultValidity)
+			cmd.PrintErr(takeoverAdvice(t))
 			cmd.PrintErr(trialLine(t.Trial))
 			if len(p.Hosts()) <= 2 {
 				cmd.PrintErrln("Warning: with fewer than three nodes to hold the stewards, no majority can vouch for a folder. Once one has run, moving it will need 'headroom attest all'.")

@@ -29,7 +29,7 @@ func newRetireCommand() *cobra.Command {
 		Short: "Drain an edge and remove it from the cluster for good",
 		Long: `Stop an edge from admitting, wait until its quota is back, its stewards' replicas have
 moved and every export has all its events, then retire it.
-Its peers turn it away from then on.
+Its peers turn it away from then on. An edge's standby is retired with it, or alone by its own id.
 
 Its reservations run to their end, so this can take as long as max_ttl; for a dead edge, max_ttl
 plus the lease. It is safe to interrupt and to repeat. Until it finishes, applying a topology that
@@ -54,7 +54,7 @@ has the edge brings it back. Afterwards, take the edge out of your topology file
 
 func (a *admin) retire(name string, wait time.Duration, diskLost bool, abandoned []string) error {
 	var id unit.NodeID
-	_, err := a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) {
+	draining, err := a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) {
 		var ok bool
 		if id, ok = placement.NodeNamed(old, name); !ok {
 			return nil, fmt.Errorf("the cluster has no edge %q", name)
@@ -63,6 +63,11 @@ func (a *admin) retire(name string, wait time.Duration, diskLost bool, abandoned
 	})
 	if err != nil {
 		return err
+	}
+	if standby := draining.Nodes[id].Standby; standby != nil {
+		if err := a.retire(draining.Nodes[*standby].Name, wait, diskLost, abandoned); err != nil {
+			return err
+		}
 	}
 
 	said, unawaited := "", abandoned
@@ -77,7 +82,7 @@ func (a *admin) retire(name string, wait time.Duration, diskLost bool, abandoned
 		if s := status.Convert(err); s.Code() == codes.FailedPrecondition && s.Message() != said {
 			said = s.Message()
 			a.cmd.PrintErrf("Waiting: %s.\n", said)
-			a.noteIfDark(name)
+			a.noteIfDark(draining.Nodes[draining.EdgeOf(id)].Name)
 		}
 		return err
 	}, codes.FailedPrecondition, codes.Unavailable)

@@ -37,6 +37,7 @@ var healthInWords = map[v1.Health]string{
 	v1.Health_HEALTH_CLOCK_SUSPECT: "clock suspect",
 	v1.Health_HEALTH_WAITING:       "not ready",
 	v1.Health_HEALTH_STOPPED:       "stopped",
+	v1.Health_HEALTH_UNPAIRED:      "unpaired",
 	v1.Health_HEALTH_LOG_FULL:      "log full",
 	v1.Health_HEALTH_MEMORY_FULL:   "memory full",
 	v1.Health_HEALTH_NO_PATH:       "without a path",
@@ -162,20 +163,26 @@ func printCluster(w io.Writer, c *v1.GetClusterResponse, all bool) error {
 	if c.CutOff {
 		return printCutOff(w, c, all)
 	}
-	var edges, machines []*v1.EdgeSummary
+	var edges, machines, standbys []*v1.EdgeSummary
 	releases, costs := map[string]int{}, map[v1.PowerLoss]int{}
 	for _, e := range c.Edges {
 		releases[e.Version]++
-		if e.StewardMachine {
+		switch {
+		case e.StewardMachine:
 			machines = append(machines, e)
-			continue
+		case e.StandbyOf != "":
+			standbys = append(standbys, e)
+		default:
+			edges = append(edges, e)
+			costs[e.PowerLoss]++
 		}
-		edges = append(edges, e)
-		costs[e.PowerLoss]++
 	}
 	fmt.Fprintf(w, "Edges: %s. Links: %d.\n", healthsInWords(edges), c.LinkCount)
 	if len(machines) > 0 {
 		fmt.Fprintf(w, "Steward machines: %s.\n", healthsInWords(machines))
+	}
+	if len(standbys) > 0 {
+		fmt.Fprintf(w, "Standbys: %s.\n", healthsInWords(standbys))
 	}
 	printTotals(w, c)
 	fmt.Fprintf(w, "Versions: %s. Feature version %d.\n", tally(releases, releaseInWords), c.FeatureVersion)
@@ -327,7 +334,7 @@ func printEdges(w io.Writer, edges []*v1.EdgeSummary, releases bool) error {
 	}
 	t := newTable(w, columns("RELEASE", "EDGE", "REGION", "HEALTH", "POWER LOSS", "REJECTS")...)
 	for _, e := range edges {
-		health := healthOf(e)
+		health := healthOf(e) + pairInWords(e.Pair)
 		if e.Health == v1.Health_HEALTH_SILENT && e.QuotaKbps > 0 {
 			health += "; " + quotaReturns(e)
 		}

@@ -21,23 +21,25 @@ import (
 // edgeStatus goes to the edge itself unless told otherwise, since one that is cut off from its
 // peers can still say so.
 func edgeStatus(cmd *cobra.Command, to *target, name string) error {
-	ask := func(through target) error {
-		return query(cmd, &through, v1.StatusServiceClient.GetEdge, &v1.GetEdgeRequest{Id: name}, printEdge)
+	ask := func(through target, id string) error {
+		return query(cmd, &through, v1.StatusServiceClient.GetEdge, &v1.GetEdgeRequest{Id: id}, printEdge)
 	}
 	if to.namesEdge() {
-		return ask(*to)
+		return ask(*to, name)
 	}
 	itself := *to
 	itself.edge = name
 	if to.hasSpare() && !to.hasSpareFor(name, "") && itself.refusesItsToken(cmd.Context()) { // A steward machine may be shown the spare.
-		return ask(*to)
+		return ask(*to, name)
 	}
-	return ask(itself)
+	return ask(itself, "") // A standby that alone answers speaks for its edge, even before it leads.
 }
 
 func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
 	state := "ready"
 	switch {
+	case standsBy(e):
+		state = "standing by"
 	case e.Alone && e.WhyItAdmitsNothing != "":
 		state = printable(e.WhyItAdmitsNothing)
 	case e.Alone:
@@ -54,6 +56,9 @@ func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
 	fmt.Fprintf(w, "%s is %s. Topology version %d. Release %s.\n%s", e.Id, state, e.PlanVersion, printable(e.Version), labelsInWords(e.Labels))
 	if e.StewardMachine {
 		return printMachine(w, e)
+	}
+	if printPair(w, e.Pair); standsBy(e) {
+		return nil
 	}
 	printRecovery(w, e)
 	if e.SpendsUntil != nil {

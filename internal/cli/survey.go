@@ -56,10 +56,15 @@ func (a *admin) placeOnRunning(old *plan.Plan, survey placement.Survey, derive f
 
 func (a *admin) checkSaves(node string) error {
 	e, err := a.getEdge(node)
-	if err == nil && e.DiskStalled {
+	switch {
+	case err != nil:
+		return err
+	case e.DiskStalled:
 		return errors.New("its disk is not saving")
+	case e.Id != node && !e.Pair.GetPaired():
+		return errors.New("its standby leads without it")
 	}
-	return err
+	return nil
 }
 
 // givenWork lists the old plan's nodes that the next makes a founder or a backup.

@@ -193,6 +193,7 @@ func (t *target) oneEdge() (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
+	n = t.leadingHalf(folder.Plan, n)
 	c, err := t.dialWithSpare(n.Name, n.APIAddr)
 	if err != nil || !isLocal(n) {
 		return c, err

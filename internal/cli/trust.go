@@ -58,6 +58,8 @@ func (t *target) expectServer(config *tls.Config, name, host string) {
 		switch {
 		case revoked.Has(leaf):
 			return fmt.Errorf("the certificate of %q has been revoked; copy its new node.pem from %s to its machine", leaf.Subject.CommonName, dir)
+		case name != "" && leaf.Subject.CommonName != name && arePair(dir, name, leaf.Subject.CommonName): // A command follows the lead.
+			return checkEdge(leaf, leaf.Subject.CommonName, host)
 		case name != "":
 			return checkEdge(leaf, name, host)
 		}

@@ -130,6 +130,7 @@ func (d *driver) end() {
 
 func (d *driver) setPlan(p *plan.Plan) {
 	d.plan.Store(p)
+	d.pair.setPartner(p, d.self)
 	d.transport.SetPlan(p)
 	d.store.SetLayout(layoutOf(p, d.self))
 }

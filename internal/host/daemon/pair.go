@@ -5,7 +5,9 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/node"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/serve/server"
 )
 
 const (
@@ -18,8 +20,12 @@ const (
 
 // pairing is what a driver keeps for an edge with a standby. The driver's lock guards it.
 type pairing struct {
-	holdUntil unit.Mono      // It is zero unless the node is taking over.
-	held      []heldRequest  // The API's limits on its load bound these.
+	lead       server.Lead
+	run        unit.RunNumber // This is what lead was last told,
+	partner    unit.NodeID    // and the plan then named this other half,
+	hasPartner bool           // or none.
+	holdUntil  unit.Mono      // It is zero unless the node is taking over.
+	held       []heldRequest  // The API's limits on its load bound these.
 }
 
 type heldRequest struct {
@@ -48,6 +54,10 @@ func (d *driver) takeHeld() {
 // followPair notes what a step has made of the node's part, and returns when held requests are due.
 func (d *driver) followPair() unit.Mono {
 	p := &d.pair
+	if run, _ := d.node.Lead(); run != p.run {
+		p.run = run
+		p.lead.Set(run)
+	}
 	switch {
 	case !d.node.TakingOver():
 		p.holdUntil = 0
@@ -58,6 +68,14 @@ func (d *driver) followPair() unit.Mono {
 		return unit.Never
 	}
 	return max(p.holdUntil, d.now.Mono)
+}
+
+// setPartner tells the callers that watch the lead of a plan with another half.
+func (p *pairing) setPartner(next *plan.Plan, self unit.NodeID) {
+	if partner, has := next.Partner(self); has != p.hasPartner || partner != p.partner {
+		p.partner, p.hasPartner = partner, has
+		p.lead.Set(p.run)
+	}
 }
 
 // handOver closes the run. A leader whose standby takes over then goes on refusing calls for a while.

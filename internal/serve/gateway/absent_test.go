@@ -37,7 +37,7 @@ func TestACallDoesNotWaitOutTheNextDialOfASilentEdge(t *testing.T) {
 	ls := &links{limit: 8, open: map[linkKey]*link{}, failures: intake.SparseLog{Log: slog.New(slog.DiscardHandler)}}
 	defer ls.closeUnless(func(*link) bool { return false })
 	call := func() *link {
-		l, _, err := ls.to(&client.Node{ID: "e", URL: "http://" + deaf.Addr().String()}, new(party))
+		l, _, err := ls.to(&client.Node{ID: "e", URL: "http://" + deaf.Addr().String()}, new(party), nil)
 		if err == nil {
 			_, _, err = l.conn.Do(t.Context(), nil, nil, nil)
 		}

@@ -97,6 +97,7 @@ func admitting() http.Handler {
 
 // fixture is a gateway. The edge eN is at the Nth URL, and serves the subscribers in 10.0.N.0/24.
 type fixture struct {
+	Topology  // It has no pairs, and so needs no Line.
 	t         *testing.T
 	url       string
 	directory *client.Directory

@@ -81,7 +81,7 @@ func (g *gate) decide(header http.Header, r *http.Request) error {
 	if len(r.Header[api.SubscriberHeader]) > 1 { // One of them may be the viewer's own.
 		return reason.InvalidRequest.Errorf("%s is given twice", api.SubscriberHeader)
 	}
-	to, err := g.routeOf(requestOf(r).header)
+	to, err := g.routeOf(gatePath, requestOf(r).header)
 	switch {
 	case err != nil:
 		return err

@@ -43,9 +43,10 @@ const (
 	maxLinks       = 16384 // To nodes.
 )
 
-// Topology is the part of a client.Fleet that a gateway uses. It makes no calls.
+// Topology is the part of a client.Fleet that a gateway uses. It carries none of the callers' calls.
 type Topology interface {
 	Directory() *client.Directory
+	Line(edge *client.Node) (*client.Line, error)
 	Refresh()
 	Confirmed() time.Time
 }

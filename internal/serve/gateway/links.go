@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,7 @@ var errNoLink = reason.Overloaded.New("the gateway has as many connections to ed
 type linkKey struct {
 	node  string
 	party *party
+	lead  *client.Lead // A link to the leader of a pair lasts no longer than that.
 }
 
 // link is one party's connection to one node.
@@ -50,8 +52,11 @@ type links struct {
 }
 
 // to returns a party's link to a node, and reports whether that is new. It does not wait for the node.
-func (ls *links) to(n *client.Node, p *party) (_ *link, isNew bool, _ error) {
-	key := linkKey{n.ID, p}
+func (ls *links) to(n *client.Node, p *party, lead *client.Lead) (_ *link, isNew bool, _ error) {
+	if lead != nil {
+		n = lead.Node()
+	}
+	key := linkKey{n.ID, p, lead}
 	ls.mu.RLock()
 	l := ls.open[key]
 	ls.mu.RUnlock()
@@ -91,6 +96,10 @@ func (ls *links) dial(key linkKey, n *client.Node) (*link, error) {
 	l, dialled := &link{key: key, node: n, scheme: u.Scheme, host: u.Host, conn: uplink.Dial(u.Host, config, server)}, time.Now()
 	if at, was := ls.silentAt.Load(n.ID); was && time.Since(at.(time.Time)) < doubtedFor || server.Silent() {
 		l.conn.Doubt()
+	}
+	if key.lead != nil {
+		stop := context.AfterFunc(key.lead.Context(), l.conn.Close)
+		context.AfterFunc(l.conn.Context(), func() { stop() })
 	}
 	context.AfterFunc(l.conn.Context(), func() {
 		cause := context.Cause(l.conn.Context())
@@ -162,7 +171,7 @@ func (ls *links) follow(ctx context.Context, t Topology) {
 		d = t.Directory()
 		ls.closeUnless(func(l *link) bool {
 			n, _ := d.Node(l.node.ID) // It is nil if the node has retired.
-			return l.node.IsReachedLike(n)
+			return n != nil && slices.ContainsFunc(n.Halves(), l.node.IsReachedLike)
 		})
 	}
 }

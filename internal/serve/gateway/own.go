@@ -91,7 +91,7 @@ func (g *gateway) probe(ctx context.Context, to route, method string, request pr
 // whatever strangers hold, and however its calls end. The call itself reports any failure.
 func (g *gateway) vet(ctx context.Context, to route) {
 	if g.parties.mayProve(to.authorization) {
-		_ = g.probe(ctx, route{node: to.node, authorization: to.authorization}, v1.DirectoryService_GetDirectory_FullMethodName, nothingNew)
+		_ = g.probe(ctx, route{node: to.node, toLeader: to.toLeader, authorization: to.authorization}, v1.DirectoryService_GetDirectory_FullMethodName, nothingNew)
 		g.parties.claim(intake.FromContext(ctx), to.authorization)
 	}
 }
@@ -119,7 +119,7 @@ func (g *gateway) tryToken(ctx context.Context, authorization, method string, re
 	asked, first := min(mostAsked, len(edges)), int(rand.Int32())
 	for n := range asked {
 		i := (first + n*len(edges)/asked) % len(edges)
-		switch err := g.probe(ctx, route{node: edges[i], authorization: authorization}, method, request); status.Code(err) {
+		switch err := g.probe(ctx, route{node: edges[i], toLeader: true, authorization: authorization}, method, request); status.Code(err) {
 		case codes.OK:
 			return true, nil
 		case codes.Unauthenticated, codes.PermissionDenied:
@@ -174,7 +174,7 @@ func searching[Q interface{ GetOwner() string }, A any](g *gateway, search func(
 		}
 		g.counts.searches.Inc()
 		return search(g.Topology.Directory(), ctx, request, func(n *client.Node) (client.Invoker, error) {
-			t, err := g.begin(nil, route{node: n, authorization: authorization}, callBytes)
+			t, err := g.begin(nil, route{node: n, toLeader: true, authorization: authorization}, callBytes)
 			return searchTrip{t}, err
 		})
 	}

@@ -36,6 +36,7 @@ var (
 // route is where a call goes, and on whose authority.
 type route struct {
 	node          *client.Node // Nil if the call names none.
+	toLeader      bool         // If the node has a standby, the call goes to the half that leads.
 	subscriber    netip.Addr   // If it is valid, the node checks it against its own topology.
 	authorization string
 }
@@ -79,7 +80,7 @@ func (g *gateway) serve(w http.ResponseWriter, r *http.Request) error {
 		g.own.ServeHTTP(w, r)
 		return nil
 	}
-	to, err := g.routeOf(call.header)
+	to, err := g.routeOf(call.path, call.header)
 	switch {
 	case err != nil:
 		return err
@@ -158,7 +159,7 @@ func isLocalName(host string) bool {
 	return host == "" || api.IsLoopback(name) || strings.HasSuffix(name, via+"localhost")
 }
 
-func (g *gateway) routeOf(header func(string) string) (to route, err error) {
+func (g *gateway) routeOf(path string, header func(string) string) (to route, err error) {
 	to.authorization = header("Authorization")
 	if text := header(api.SubscriberHeader); text != "" {
 		if to.subscriber, err = api.ParseSubscriber(text); err != nil {
@@ -175,8 +176,12 @@ func (g *gateway) routeOf(header func(string) string) (to route, err error) {
 	case id != "":
 		to.node, err = d.Node(id)
 	}
-	if err == nil && id != "" && id != to.node.ID {
+	switch to.toLeader = needsLeader(path) || id == ""; {
+	case err != nil, id == "", id == to.node.ID:
+	case to.node.Standby == nil || id != to.node.Standby.ID:
 		err = api.WrongEdge("%.64q does not serve the subscriber %s", id, to.subscriber)
+	case !to.toLeader:
+		to.node = to.node.Standby
 	}
 	if err != nil {
 		g.Topology.Refresh()
@@ -192,6 +197,7 @@ func (g *gateway) anySpeaker(ctx context.Context, to route) (_ route, err error)
 		mostTried = 16
 	)
 	speakers := g.Topology.Directory().Speakers()
+	to.toLeader = false
 	// A prime step reaches every node, and leaves a dark region at once.
 	const step = 1_000_003
 	turn := g.speaker.Load()

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,6 +24,7 @@ type shortcut struct {
 
 	call  *rpc.Call
 	began time.Time
+	body  []byte // It is kept only for a pair.
 }
 
 type shortcutKey struct{}
@@ -44,7 +46,7 @@ func (g *gateway) offerShortcut(ctx context.Context, path string, header func(st
 	if !hasShortcut(path) || header("Connect-Timeout-Ms") != "" || fromBrowser(header) || g.check(r) != nil {
 		return nil, nil
 	}
-	to, err := g.routeOf(header)
+	to, err := g.routeOf(path, header)
 	if err != nil || to.node == nil || g.parties.mayProve(to.authorization) {
 		return nil, nil
 	}
@@ -65,13 +67,20 @@ func (s *shortcut) send(call *rpc.Call, body []byte) (taken bool) {
 		return false
 	}
 	s.call, s.began = call, time.Now()
+	if s.line != nil {
+		s.body = slices.Clone(body)
+	}
 	s.g.beginWork(s.conn)
 	var room [usualFields]uplink.Field
-	taken = s.link.conn.TryGo(append(s.head(room[:0], http.MethodPost, s.path), s.passed...), body, s)
+	taken = s.link.conn.TryGo(s.fullHead(room[:0]), body, s)
 	if !taken {
 		s.finish()
 	}
 	return taken
+}
+
+func (s *shortcut) fullHead(room uplink.Fields) uplink.Fields {
+	return append(s.head(room, http.MethodPost, s.path), s.passed...)
 }
 
 func (s *shortcut) finish() {
@@ -81,12 +90,18 @@ func (s *shortcut) finish() {
 
 // Answer implements uplink.Answerer.
 func (s *shortcut) Answer(response uplink.Response, err error) {
-	defer s.finish()
-	if err != nil {
-		err = s.failure(err, true)
-	} else {
-		err = s.learn(s.path, response)
+	switch {
+	case err != nil:
+		s.conclude(response, s.failure(err, true))
+	case s.missedLeader(response):
+		go func() { s.conclude(s.exchange(context.Background(), s.path, s.fullHead(nil), s.body)) }()
+	default:
+		s.conclude(response, s.learn(s.path, response))
 	}
+}
+
+func (s *shortcut) conclude(response uplink.Response, err error) {
+	defer s.finish()
 	if err != nil {
 		s.g.counts.failed(err)
 		r := &http.Request{Method: http.MethodPost, Header: http.Header{"Content-Type": {s.call.ContentType()}}}

@@ -25,8 +25,13 @@ func (t *trip) stream(ctx context.Context, w http.ResponseWriter, r *http.Reques
 	over := make(chan struct{})
 	defer close(over)
 	var call *uplink.Call
-	if err := t.onLink(func(conn *uplink.Conn) (sent bool, err error) {
-		call, err = conn.Start(ctx, head)
+	if t.line != nil {
+		defer t.line.Hold()()
+	}
+	if err := t.atLeader(ctx, func(conn *uplink.Conn) (sent bool, err error) {
+		if err = t.checkLead(); err == nil {
+			call, err = conn.Start(ctx, head)
+		}
 		return false, err
 	}); err != nil {
 		return err

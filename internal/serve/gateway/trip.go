@@ -14,6 +14,7 @@ import (
 
 	"headroom/api"
 	"headroom/api/reason"
+	"headroom/client"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/uplink"
 )
@@ -37,6 +38,11 @@ type trip struct {
 	dialed bool // The link was opened for it.
 	brief  bool // It is a probe.
 	held   int64
+
+	// These are set only for a call to the leader of a pair.
+	line     *client.Line
+	lead     *client.Lead
+	cutShort bool // Its last call was sent, and not answered.
 }
 
 // begin takes a call's first bytes of the budget. Unless that fails, the trip must be ended.
@@ -46,16 +52,35 @@ func (g *gateway) begin(from *intake.Conn, to route, bytes int) (*trip, error) {
 }
 
 func (t *trip) begin(bytes int) (err error) {
-	if t.g.TLS != nil && strings.HasPrefix(t.node.URL, "http:") {
+	if t.g.TLS != nil && (checksNoToken(t.node) || checksNoToken(t.node.Standby)) {
 		return errUnguarded
 	}
 	if t.party = t.g.parties.of(t.authorization); t.brief && t.party == t.g.parties.strangers {
 		t.party = t.g.parties.vetting
 	}
-	if t.link, t.dialed, err = t.g.links.to(t.node, t.party); err != nil {
+	if t.toLeader && t.node.Standby != nil {
+		if t.line, err = t.g.Topology.Line(t.node); err != nil {
+			return err
+		}
+		t.lead = t.line.Lead()
+	}
+	if t.link, t.dialed, err = t.g.links.to(t.node, t.party, t.lead); err != nil {
 		return err
 	}
 	return t.take(bytes)
+}
+
+func checksNoToken(n *client.Node) bool { return n != nil && strings.HasPrefix(n.URL, "http:") }
+
+// relink moves the call to the link that a new one would take.
+func (t *trip) relink() error {
+	next, isNew, err := t.g.links.to(t.node, t.party, t.lead)
+	if err == nil && next != t.link {
+		t.link.held.Add(-t.held)
+		next.held.Add(t.held)
+		t.link, t.dialed = next, isNew
+	}
+	return err
 }
 
 // take is hold for a call that can still be refused.
@@ -75,21 +100,17 @@ func (t *trip) hold(bytes int64) {
 func (t *trip) end() { t.hold(-t.held) }
 
 // onLink sends a call. If the link turns out to have been closed for idleness just before, it takes another.
-func (t *trip) onLink(send func(*uplink.Conn) (sent bool, _ error)) error {
+func (t *trip) onLink(send sender) error {
 	if err := t.g.pulse.check(t.conn); err != nil {
 		return err
 	}
 	sent, err := send(t.link.conn)
 	if !sent && errors.Is(err, uplink.ErrSpent) {
 		t.g.links.forget(t.link)
-		next, _, refusal := t.g.links.to(t.node, t.party)
-		if refusal != nil {
+		if refusal := t.relink(); refusal != nil {
 			return refusal
 		}
-		t.link.held.Add(-t.held)
-		next.held.Add(t.held)
-		t.link = next
-		sent, err = send(next.conn)
+		sent, err = send(t.link.conn)
 	}
 	if err != nil {
 		return t.failure(err, sent)
@@ -108,6 +129,8 @@ func (t *trip) failure(cause error, sent bool) error {
 		return why.Errorf("%s gave the gateway no answer, and the call may have taken effect: %v", t.node.ID, cause)
 	case errors.Is(cause, uplink.ErrFull):
 		return errBusy
+	case errors.Is(cause, api.ErrNotLeader):
+		return reason.NotLeader.Errorf("not the leader: neither half of the pair %s leads it now, so the call had no effect", t.node.ID)
 	}
 	return why.Errorf("the gateway cannot reach %s: %v", t.node.ID, cause)
 }
@@ -124,10 +147,16 @@ func (t *trip) head(fields uplink.Fields, method, target string) uplink.Fields {
 	return t.appendRoute(fields)
 }
 
-// exchange sends a whole request, and returns the node's whole response, which overwrites the body.
+// exchange sends a whole request, and returns the node's whole response, which may overwrite the body.
 func (t *trip) exchange(ctx context.Context, path string, head uplink.Fields, body []byte) (response uplink.Response, _ error) {
-	err := t.onLink(func(conn *uplink.Conn) (sent bool, err error) {
-		response, sent, err = conn.Do(ctx, head, body, body[:0])
+	buffer := body[:0]
+	if t.line != nil { // The body may be needed again.
+		buffer = body[len(body):]
+	}
+	err := t.atLeader(ctx, func(conn *uplink.Conn) (sent bool, err error) {
+		if response, sent, err = conn.Do(ctx, head, body, buffer); err == nil && t.missedLeader(response) {
+			return false, api.ErrNotLeader
+		}
 		return sent, err
 	})
 	if err != nil {
@@ -151,6 +180,9 @@ func (t *trip) learn(path string, response uplink.Response) error {
 
 // checkTopology replaces a node's word that it is the wrong edge. The caller is not at fault, and would take the code to mean that its id has ended.
 func (t *trip) checkTopology(answer error) error {
+	if api.IsNotLeader(answer) { // The edge may have a standby that this topology lacks.
+		t.g.Topology.Refresh()
+	}
 	if !api.IsWrongEdge(answer) {
 		return nil
 	}

@@ -108,6 +108,8 @@ func (v *viewer) keep(ctx context.Context) error {
 			time.Sleep(freedWithin) // Its own last reservation may be in the way.
 		case slices.Contains(raced, status.Code(err)) && races < mostRaces:
 			races++
+		case v.edge.cutShort && races < mostRaces: // The other half of the pair shows what became of the call.
+			races++
 		default:
 			return err
 		}

@@ -138,7 +138,7 @@ function showProblems(cluster) {
 
 function showRefused({ mostRefused, refusingLinks, edges }) {
   fill("refused", ...mostRefused.map((link) => row(cell(linkName(link)), figure(rate(link.refusedKbps)), figure(share(link.reservedKbps, link)))));
-  const unheard = edges.filter((edge) => !edge.stewardMachine && edge.health === "HEALTH_SILENT").length;
+  const unheard = edges.filter((edge) => !edge.stewardMachine && !edge.standbyOf && edge.health === "HEALTH_SILENT").length;
   fill("refused-notes", unheard ? `This leaves out ${counted(unheard, "edge")} that a steward does not hear. ` : "",
     ...(refusingLinks > mostRefused.length || isWhole("refused") ? [showAll("refused", `All ${count(refusingLinks)} links`)] : []));
   byId("refusing").hidden = mostRefused.length === 0 && !unheard;
@@ -153,9 +153,11 @@ function showOutages({ outages = [] }) {
   byId("outage-list").hidden = outages.length === 0;
 }
 
+const leaderOf = ({ pair }) => (pair?.leader ? `, led by ${pair.leader}` : "");
+
 function showEdges(edges) {
   fill("edge-counts", ...[...Map.groupBy(edges, health)].map(([name, group]) => element("li", {}, tile(name), `${count(group.length)} ${name}`)));
-  const edgeTile = (edge) => tile(health(edge), { title: labelled(`${edge.id}: ${health(edge)} ${edge.version}`.trim() + (edge.stranded ? `, ${count(edge.stranded)} stranded` : ""), edge) });
+  const edgeTile = (edge) => tile(health(edge), { title: labelled(`${edge.id}: ${health(edge)} ${edge.version}`.trim() + leaderOf(edge) + (edge.stranded ? `, ${count(edge.stranded)} stranded` : ""), edge) });
   fill("regions", ...[...Map.groupBy(edges, (edge) => edge.region)].flatMap(([region, group]) =>
     [element("span", {}, region), element("div", { class: "tiles" }, ...group.map(edgeTile))]));
 }
@@ -176,7 +178,7 @@ function showRejects(cluster) {
 }
 
 function show(cluster, open) {
-  const { edges = [], machines = [] } = Object.groupBy(cluster.edges, (node) => (node.stewardMachine ? "machines" : "edges"));
+  const { edges = [], machines = [] } = Object.groupBy(cluster.edges, (node) => (node.stewardMachine ? "machines" : node.standbyOf ? "standbys" : "edges"));
   const stewards = counted(cluster.stewards.length, "steward") + (machines.length ? ` on ${counted(machines.length, "machine")}` : "");
   fill("summary", `${counted(edges.length, "edge")}, ${counted(cluster.linkCount, "link")}, ${stewards}. ` +
     `Topology version ${cluster.planVersion}. Seen from ${cluster.seenFrom} at ${time(cluster.gatheredAt)}.`);
