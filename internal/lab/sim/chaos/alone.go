@@ -37,7 +37,7 @@ func (t *trial) lengthenLeases(net *topology.Topology) {
 // rebootCutOff cuts an edge off from its home, or from all, for long enough to go on alone. It may lose power or crash again meanwhile.
 func (t *trial) rebootCutOff() bool {
 	m := t.target()
-	home, has := t.Plan().Home(m.ID)
+	home, has := t.Plan().Home(t.edgeOf(m))
 	if !has || !t.mayReboot(m) {
 		return false
 	}
@@ -79,15 +79,15 @@ func (t *trial) replaceDarkCabinet() bool {
 // forfeitCutOff tries to free a dark edge's quota, which then boots where no steward can tell it so.
 func (t *trial) forfeitCutOff() bool {
 	m, dark := t.target(), t.between(2*time.Second, t.Plan().Lease+3*time.Second)
-	if !t.mayReboot(m) {
+	if !t.mayRebootSite(m.ID) {
 		return false
 	}
-	t.later(dark+2*aloneWithin, t.isolate(m.ID))
-	t.end(m, true)
+	t.later(dark+2*aloneWithin, t.isolate(t.Plan().Halves(m.ID)...))
+	t.endSite(m.ID)
 	for at := time.Second; at < dark; at += time.Second {
 		t.later(at, func() { t.ForfeitDisks(m.ID, disk.MayStart, t.forfeited) })
 	}
-	t.startAfter(m, dark)
+	t.startSiteAfter(m.ID, dark)
 	t.later(dark+aloneWithin, func() { t.audit(m) })
 	return true
 }
@@ -111,7 +111,10 @@ func (t *trial) rebootAlone() {
 	if p.LeaseOf(m.ID) < shortestLease || self.State != plan.Active || len(self.Paths) == 0 || len(p.Hosts()) == 1 || t.lonely {
 		return
 	}
-	t.Run(2 * p.Renewal())
+	if t.Run(2 * p.Renewal()); t.isPaired(m.ID) {
+		t.rebootHalfCutOff(t.half(m.ID))
+		return
+	}
 	draw := func() request {
 		return request{Op: call.Reserve, ID: t.name("id"), Path: self.Paths[0].Name, Rate: 1, TTL: p.MaxTTL, Wait: time.Second}
 	}

@@ -47,6 +47,7 @@ func (t *trial) caughtAfterReboot(m *world.Machine, logs []disk.LogID, edgeLogTo
 
 // homeHasHeardPast does not count what only the original of a lone member has heard, since its clone may answer the start.
 func (t *trial) homeHasHeardPast(id unit.NodeID, end unit.Mark) bool {
+	id = t.Plan().EdgeOf(id)
 	past := func(s view.Standing) bool { return s.Node == id && s.Heard.Compare(end) > 0 }
 	home, has := t.Plan().Home(id)
 	if !has || !slices.ContainsFunc(t.Check.Ledger(home).Edges, past) {

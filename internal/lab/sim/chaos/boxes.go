@@ -30,9 +30,9 @@ func (t *trial) startBoxes() {
 			all = append(all[max(0, len(all)-most):], t.newBox(all))
 		}
 		b := pick(t.rand, all...)
-		t.useBox(t.Machines[b.edge], b)
+		t.useBox(t.half(b.edge), b)
 		for _, m := range t.Originals { // A writer has not heard of the failover.
-			if m.ID == b.edge && m.Up() && t.chance(0.5) {
+			if t.edgeOf(m) == b.edge && m.Up() && t.chance(0.5) {
 				t.useBox(m, b)
 			}
 		}
@@ -69,7 +69,7 @@ func (t *trial) useBox(m *world.Machine, b *box) {
 	if t.chance(0.25) {
 		t.After(t.between(100*time.Microsecond, 10*time.Second), func() {
 			if !t.quiet {
-				t.AskOn(t.Machines[m.ID], stated, nil)
+				t.AskOn(t.half(m.ID), stated, nil)
 			}
 		})
 	}

@@ -51,6 +51,7 @@ type trial struct {
 	share    unit.Kbps   // divides the size of requests
 	focus    focus       // zero if faults of every kind may strike
 	features features
+	pairs    bool    // see pairs.go
 	trusting float64 // the share of the edges whose disks are trusted as a rule
 	brisk    bool    // faults are mostly short
 	calm     bool    // the faults are over
@@ -111,7 +112,10 @@ func newTrial(seed uint64, trace io.Writer) *trial {
 		rosters: map[founding]view.Steward{}, harmed: map[replica]harm{}, emptied: map[replica]bool{},
 		leaderless: map[founding]time.Duration{}, destroyed: map[founding]bool{}, seated: map[replica]bool{},
 	}
-	t.focus = drawFocus(r)
+	t.focus, t.pairs = drawFocus(r), HasPairs(seed)
+	if t.pairs && t.focus&(trusted|cabinets) == 0 && t.chance(0.5) {
+		t.focus = couples
+	}
 	t.features = t.drawFeatures()
 	if t.drawsOutages(seed) {
 		t.features |= outages
@@ -175,7 +179,7 @@ func (t *trial) suffer() {
 
 	length := t.between(4*time.Second, 20*time.Second)
 	switch t.focus {
-	case 0, medleys, trusted, cabinets:
+	case 0, medleys, trusted, cabinets, couples:
 	case lists:
 		length += stopsAfter
 	default:
@@ -190,6 +194,9 @@ func (t *trial) suffer() {
 		t.After(first, func() { t.inflict(fault{name: "clone of a lone member", strike: (*trial).cloneLoneMember}) })
 	}
 	t.After(first, t.startFaults)
+	if t.pairs {
+		t.After(max(first, 500*time.Millisecond), t.startPairPlots)
+	}
 	t.startOutages()
 	if t.uses(mixedReleases) {
 		t.every(t.millis(200, 500, 1000), &t.calm, t.moveUpgrade)
@@ -257,7 +264,7 @@ func (t *trial) received(m *world.Machine, from unit.NodeID, message wire.Messag
 // Nor may an edge heed a sender that its own plan gives no authority, since that could be the thief of an edge's key.
 func (t *trial) mustHeed(m *world.Machine, from unit.NodeID, s *wire.Standing) bool {
 	p := rig.NodeOn(m).Plan()
-	if home, has := p.Home(m.ID); !has || home != s.Group.Steward || p.Stewards[home].Generation != s.Group.Generation {
+	if home, has := p.Home(p.EdgeOf(m.ID)); !has || home != s.Group.Steward || p.Stewards[home].Generation != s.Group.Generation {
 		return false
 	}
 	latest := t.rosters[founding{s.Group.Steward, s.Group.Generation}]

@@ -31,7 +31,7 @@ func (t *trial) startClients() {
 		t.startBoxes()
 	}
 	t.every(t.millis(8, 15, 25, 50), &t.quiet, func() {
-		m := t.Machines[pick(r, t.hot, t.hot, t.anyEdge())]
+		m := t.half(pick(r, t.hot, t.hot, t.anyEdge()))
 		if t.chance(0.3) {
 			m = t.target()
 		}
@@ -52,6 +52,10 @@ func (t *trial) startClients() {
 // moveLoad makes another edge the busiest. Refoundings need one edge to meet several faults in a row,
 // and the assumptions allow most of those only if it holds no replica.
 func (t *trial) moveLoad() {
+	if t.pairs && t.chance(0.85) { // The first edge has a standby, or may get one.
+		t.hot = 0
+		return
+	}
 	if !t.oneEdge() || t.calm {
 		t.hot = t.anyEdge()
 		return
@@ -109,7 +113,7 @@ func (t *trial) drawRequest(m *world.Machine) request {
 		fresh := request{Op: call.Reserve, ID: t.drawID(), Rate: t.drawRate(), TTL: t.drawTTL()}
 		t.drawRoute(edge, &fresh)
 		t.adorn(edge, &fresh)
-		n.remember(t.copyOf(fresh))
+		t.rememberAt(m, t.copyOf(fresh))
 		if kind == 0 { // a Release that overtakes its Reserve
 			return request{Op: call.Release, ID: fresh.ID}
 		}
@@ -169,7 +173,7 @@ func (t *trial) drawTTL() time.Duration {
 // drawRoute names one of an edge's paths, or some links of one. The edge may have another plan.
 func (t *trial) drawRoute(edge unit.NodeID, r *request) {
 	p := t.Plan()
-	if len(p.Nodes[edge].Paths) == 0 {
+	if edge = p.EdgeOf(edge); len(p.Nodes[edge].Paths) == 0 {
 		r.Path = "a"
 		return
 	}
@@ -194,7 +198,7 @@ func (t *trial) admitLittle(edge unit.NodeID) {
 func (t *trial) admitOnEachLink(m *world.Machine) {
 	p := t.Plan()
 	for _, l := range p.Links {
-		if slices.Contains(l.Sharers, m.ID) {
+		if slices.Contains(l.Sharers, t.edgeOf(m)) {
 			r := request{Op: call.Reserve, ID: t.name("id"), Links: []string{l.Name}, Rate: 1, TTL: p.MaxTTL}
 			t.states[m].remember(r)
 			t.AskOn(m, r, nil)

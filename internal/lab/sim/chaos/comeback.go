@@ -95,12 +95,11 @@ func (t *trial) comeBackInTurn(link unit.LinkID, r request, viewers, callers uni
 func (t *trial) breakInTurn(limit time.Duration, edges ...unit.NodeID) (inTime bool) {
 	t.Logf("FAULT %v lose power, and come back in that order", edges)
 	for i, id := range edges {
-		m := t.Machines[id]
-		m.PowerOff()
-		t.After(time.Duration(i)*t.between(limit/4, limit*3/4), func() { t.StartOn(m) })
+		t.powerSiteOff(id)
+		t.After(time.Duration(i)*t.between(limit/4, limit*3/4), func() { t.startSite(id) })
 	}
 	return t.Await(limit, poll, func() bool {
-		return !slices.ContainsFunc(edges, func(id unit.NodeID) bool { return !t.Machines[id].Up() || !t.Check.Edge(id).Ready })
+		return !slices.ContainsFunc(edges, func(id unit.NodeID) bool { return !t.Check.View(t.Serving(id)).Ready })
 	})
 }
 

@@ -87,7 +87,7 @@ func newCustody(c *rig.Cluster, counts Counts) *custody {
 }
 
 func (c *custody) of(edge unit.NodeID) *custodyOf {
-	if c.edges[edge] == nil {
+	if edge = c.cluster.Plan().EdgeOf(edge); c.edges[edge] == nil {
 		c.edges[edge] = &custodyOf{writings: writings{}, parts: map[*byte]*part{}, keepers: map[unit.NodeID]*keeping{}, reached: map[syncedBy]bool{}}
 	}
 	return c.edges[edge]
@@ -152,6 +152,9 @@ func (c *custody) stored(m *world.Machine, edge unit.NodeID, last, f disk.Frame)
 
 // Synced implements world.Auditor.
 func (c *custody) Synced(m *world.Machine, log disk.LogID, held, added []disk.Frame) {
+	if log == edgeLog {
+		c.syncedOwn(m, added)
+	}
 	edge, isCopy := copied(log)
 	if !isCopy {
 		return
@@ -218,6 +221,7 @@ func (c *custody) beyondReading(m *world.Machine, log disk.LogID, end unit.Mark)
 
 // Sent implements world.Auditor. It holds each receipt to the disk.
 func (c *custody) Sent(m *world.Machine, to unit.NodeID, message wire.Message) {
+	to = c.cluster.Plan().EdgeOf(to)
 	for _, sent := range wire.Parts(message) {
 		switch sent := sent.(type) {
 		case *wire.Receipt:
@@ -230,7 +234,7 @@ func (c *custody) Sent(m *world.Machine, to unit.NodeID, message wire.Message) {
 
 func (c *custody) sealed(keeper *world.Machine, edge unit.NodeID, said *wire.Sealed) {
 	for m, s := range c.starts {
-		if _, again := s.seals[keeper.ID]; m.ID == edge && !again && said.Number == c.cluster.Check.View(m).Run {
+		if _, again := s.seals[keeper.ID]; c.cluster.Plan().EdgeOf(m.ID) == edge && !again && said.Number == c.cluster.Check.View(m).Run {
 			s.seals[keeper.ID] = seal{processOn(keeper), later(said.Whole, rig.CopyOn(keeper, edge))}
 		}
 	}
@@ -269,7 +273,7 @@ func (c *custody) stepped(m *world.Machine) {
 		c.harm(m.ID)
 	}
 	switch {
-	case shown.Verdict == view.Undecided && !starting:
+	case shown.Verdict == view.Undecided && !starting, shown.Obstacle == view.Follows:
 		c.starts[m] = &start{process: processOn(m), own: e.ownLog(m), seals: map[unit.NodeID]seal{}}
 	case shown.Verdict == view.Undecided:
 	case starting:
@@ -280,6 +284,7 @@ func (c *custody) stepped(m *world.Machine) {
 	if f := e.of(lastOf(m.Disk.Synced(edgeLog))); f != nil && shown.Saved.Pos > shown.From.Pos && f.position() == shown.Saved.Pos {
 		f.end = shown.Saved
 	}
+	c.checkMirrored(m, shown)
 	for _, b := range shown.Backups {
 		if b.CaughtUp && e.keeper(b.Node).best.Incarnation.Began() < b.Has.Incarnation.Began() {
 			c.cluster.Check.Fail(check.FalseCopy, "%v shows n%d as caught up, which has never synced a whole copy of %+v", m, b.Node, b.Has)
@@ -288,7 +293,7 @@ func (c *custody) stepped(m *world.Machine) {
 }
 
 func (c *custody) followPlan(m *world.Machine) {
-	e, planned := c.of(m.ID), rig.NodeOn(m).Plan().Nodes[m.ID].Backups
+	e, planned := c.of(m.ID), rig.NodeOn(m).Plan().Nodes[c.cluster.Plan().EdgeOf(m.ID)].Backups
 	if len(planned) == 0 {
 		e.aloneTo = later(e.aloneTo, c.cluster.Check.View(m).Written)
 	}
@@ -308,7 +313,7 @@ func (e *custodyOf) ownLog(m *world.Machine) unit.Mark {
 
 // checkChoice holds a break to the logs that there were to choose from.
 func (c *custody) checkChoice(s *start, shown *view.Edge) {
-	edge := s.on.ID
+	edge := c.cluster.Plan().EdgeOf(s.on.ID)
 	if s.own.Run == shown.From.Run { // A run may have taken a new number before its log said so.
 		s.own.Number = shown.From.Number
 	}

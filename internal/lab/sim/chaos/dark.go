@@ -50,12 +50,12 @@ func (t *trial) darken() {
 		return
 	case t.chance(0.5):
 		t.Logf("FAULT n%d goes dark", gone)
-		t.Machines[gone].PowerOff()
+		t.powerSiteOff(gone)
 		t.ExpectRoomOfDark(other, id, long)
 	default:
 		t.Logf("FAULT n%d loses power, and comes back with a disk that is not trusted", gone)
-		t.Machines[gone].PowerOff()
-		t.After(t.between(poll, short+lease+2*time.Second), func() { t.start(gone) })
+		t.powerSiteOff(gone)
+		t.After(t.between(poll, short+lease+2*time.Second), func() { t.startSite(gone) })
 		t.ExpectFenceToShrink(other, id, long)
 	}
 	t.counts[darkened]++

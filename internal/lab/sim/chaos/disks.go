@@ -44,6 +44,7 @@ type image struct {
 	written  unit.Mark // Its edge log reaches no further.
 	running  bool      // Its node had not been told to stop.
 	lonely   bool      // the cluster had been down to one edge
+	insists  bool      // it may hold an order to break whatever the other half has
 	attested bool      // an operator has since sworn that its replicas are gone
 }
 
@@ -75,7 +76,7 @@ func (t *trial) imageOf(m *world.Machine) *image {
 	n := t.nodes[m.ID]
 	return &image{
 		Image: m.Disk.Image(), logs: m.Disk.Logs(), edge: m.Disk.Synced(edgeLog),
-		losses: n.losses, written: n.written, running: m.Up() && !m.Stopping(), lonely: t.lonely,
+		losses: n.losses, written: n.written, running: m.Up() && !m.Stopping(), lonely: t.lonely, insists: t.Check.Insisting(m),
 	}
 }
 
@@ -146,6 +147,7 @@ func (t *trial) copyBack(m *world.Machine, im *image, down time.Duration) bool {
 	t.takeDown(m, down)
 	t.Logf("n%d gets an old copy of its disk", m.ID)
 	t.lose(m, append(m.Disk.Logs(), edgeLog), nil)
+	t.bringOrders(m, im)
 	if im.running && !m.Booted() && t.chance(0.5) {
 		m.Disk.Overwrite(im.Image)
 	} else {
@@ -193,6 +195,7 @@ func (t *trial) putBack(m *world.Machine, im *image, down time.Duration, inLull 
 	t.Logf("n%d has its disk put back in place", m.ID)
 	t.lose(m, lost, im)
 	m.Disk.RollBack(im.Image)
+	t.bringOrders(m, im)
 	t.startAfter(m, down)
 	return true
 }
@@ -269,12 +272,15 @@ func (t *trial) lose(m *world.Machine, logs []disk.LogID, inPlace *image) {
 // watchDisk follows a node's edge log, and sees when it has noticed a rollback.
 func (t *trial) watchDisk(m *world.Machine) {
 	n, e := t.nodes[m.ID], t.Check.Edge(m.ID)
-	n.plan, n.written = t.Node(m.ID).Plan().Rank(), later(n.written, e.Written)
+	n.plan = t.Node(m.ID).Plan().Rank()
+	for _, half := range t.Halves(m.ID) {
+		t.nodes[half.ID].written = later(t.nodes[half.ID].written, e.Written)
+	}
 	if n.judged != m.Starts && e.Verdict != view.Undecided {
 		n.judged = m.Starts
 		t.counts[proofPrefix+string(e.Verdict)]++
 	}
-	if e.Ready {
+	if e.Ready || e.Pair != nil && e.Pair.Paired {
 		n.madeUp, n.readyIn, n.unnoticed = n.losses, m.Boots, n.unnoticed && !t.hasMadeUp(m)
 	}
 	if n.imageWanted {

@@ -23,7 +23,7 @@ func (t *trial) moveInTurn() {
 	active := t.Active()
 	for _, i := range t.rand.Perm(len(active))[:1+t.rand.IntN(len(active))] {
 		id := active[i]
-		old := t.Machines[id]
+		old, breaks := t.Machines[id], t.Check.Counts.Breaks
 		t.admitLittle(id)
 		t.Logf("FAULT n%d is moved", id)
 		t.saw(stoppedCleanly)
@@ -44,10 +44,10 @@ func (t *trial) moveInTurn() {
 		if len(t.Plan().Hosts()) <= 2 { // No majority can say that the folder is not an old backup.
 			m.Do(func() { rig.Vouch(m, false) })
 		}
-		if !t.Await(patience, eager, func() bool { return t.Status(id).GetReady() && m.Disk.Binding().Stayed() }) {
+		if !t.Await(patience, eager, func() bool { return t.InOrder(id) && m.Disk.Binding().Stayed() }) {
 			t.Check.Fail(check.Stuck, "n%d was moved as planned, and is waiting for %s", id, t.Status(id).GetWaiting())
 		}
-		if shown := t.Status(id); shown.GetProof() != string(view.ClosedLog) && !t.Plan().Nodes[id].StewardMachine {
+		if shown := t.Status(t.Serving(id).ID); t.Check.Counts.Breaks > breaks && t.isPaired(id) || shown.GetProof() != string(view.ClosedLog) && !t.Plan().Nodes[id].StewardMachine && !t.isPaired(id) {
 			t.Check.Fail(check.NeedlessBreak, "n%d was moved as planned, but %s", id, shown.GetVerdict())
 		}
 		t.counts[movedInTurn]++
@@ -63,6 +63,10 @@ func (t *trial) replaceAlone() {
 	old := t.Machines[t.anyEdge()]
 	t.admitOnEachLink(old)
 	t.Run(t.moment())
+	if t.isPaired(old.ID) {
+		t.replaceHalf(t.half(old.ID))
+		return
+	}
 	if t.Plan().Nodes[old.ID].State != plan.Active || t.isMember(old.ID) || !t.replace(old, nil) {
 		return
 	}

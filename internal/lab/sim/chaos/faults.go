@@ -13,15 +13,15 @@ import (
 func (t *trial) anyMachine() *world.Machine { return pick(t.rand, t.Machines...) }
 
 func (t *trial) anyEdge() unit.NodeID {
-	return pick(t.rand, slices.DeleteFunc(t.Others(), func(id unit.NodeID) bool { return t.Plan().Nodes[id].StewardMachine })...)
+	return pick(t.rand, slices.DeleteFunc(t.Others(), func(id unit.NodeID) bool { return !t.Plan().Nodes[id].IsEdge() })...)
 }
 
 // target is the edge that is busiest now, as often as not.
 func (t *trial) target() *world.Machine {
 	if t.oneEdge() && t.chance(0.7) { // The other edges must mostly stay out of doubt.
-		return t.Machines[t.hot]
+		return t.half(t.hot)
 	}
-	return pick(t.rand, t.Machines[t.hot], t.anyMachine())
+	return pick(t.rand, t.half(t.hot), t.anyMachine())
 }
 
 // victim is a target, or else a machine that leads a steward.
@@ -119,8 +119,10 @@ func (t *trial) crashInStep() bool {
 
 // trap strikes a node between two effects of one step. Most effects are heartbeats, so it
 // usually waits for a write or for quota on the move.
-func (t *trial) trap(then func(*world.Machine)) bool {
-	m, aim, skip := t.victim(), t.rand.IntN(3), t.rand.IntN(4)
+func (t *trial) trap(then func(*world.Machine)) bool { return t.trapOn(t.victim(), then) }
+
+func (t *trial) trapOn(m *world.Machine, then func(*world.Machine)) bool {
+	aim, skip := t.rand.IntN(3), t.rand.IntN(4)
 	if !m.Running() {
 		return false
 	}

@@ -16,8 +16,9 @@ import (
 // frame is one frame of an edge's log. Frames form a tree, since disks are cloned and put back.
 type frame struct {
 	disk.Frame
-	parents []*frame  // It has followed these. Two machines can write the same bytes, and a restore does.
-	end     unit.Mark // If it is not zero, a run has had a whole log that ended here.
+	parents  []*frame  // It has followed these. Two machines can write the same bytes, and a restore does.
+	end      unit.Mark // If it is not zero, a run has had a whole log that ended here.
+	syncedOn []unit.NodeID
 }
 
 // frameEnd is the last bytes of a frame, which hold its position and its time.

@@ -145,8 +145,8 @@ func (t *trial) unsilenced() []unit.NodeID {
 // edgeUpset names one of the edges that is not ready, or a link that is fenced, or is empty.
 func (t *trial) edgeUpset(edges []unit.NodeID) string {
 	for _, id := range edges {
-		if e := t.Check.Edge(id); !e.Ready {
-			return fmt.Sprintf("n%d is not ready: %s", id, e.Waiting)
+		if !t.InOrder(id) {
+			return fmt.Sprintf("n%d is not ready: %s", id, t.Waiting(id))
 		}
 	}
 	for id, l := range t.Plan().Links {
@@ -172,8 +172,8 @@ func (t *trial) incarnations() (names []unit.IncarnationID) {
 // leaverAway names a leaving edge that has yet to check in, or is empty. Its check-in may still fence what it held.
 func (t *trial) leaverAway() string {
 	for id, n := range t.Plan().Nodes {
-		if e := t.Check.Edge(unit.NodeID(id)); n.State == plan.Draining && !e.Ready {
-			return fmt.Sprintf("n%d is leaving, and is not ready: %s", id, e.Waiting)
+		if n.State == plan.Draining && !t.InOrder(unit.NodeID(id)) {
+			return fmt.Sprintf("n%d is leaving, and is not ready: %s", id, t.Waiting(unit.NodeID(id)))
 		}
 	}
 	return ""
@@ -182,7 +182,7 @@ func (t *trial) leaverAway() string {
 // doubtLeft names an edge that is still in doubt, or is empty.
 func (t *trial) doubtLeft() string {
 	for _, id := range t.Active() {
-		if t.Check.Edge(id).InDoubt {
+		if t.Check.View(t.Serving(id)).InDoubt {
 			return fmt.Sprintf("n%d is still in doubt", id)
 		}
 	}

@@ -36,7 +36,7 @@ func (t *trial) copyOverNarrowLine() bool {
 }
 
 func (t *trial) backupsOf(edge *world.Machine) (keepers []*world.Machine) {
-	for _, id := range t.Plan().Nodes[edge.ID].Backups {
+	for _, id := range t.backupIDs(edge) {
 		keepers = append(keepers, t.Machines[id])
 	}
 	return keepers

@@ -17,7 +17,7 @@ const stopsAfter = 11 * time.Second
 // come back while home cannot hear of it, and the edge may lose its disk when only that backup has anything.
 func (t *trial) outlastBackup() bool {
 	m := t.target()
-	backups := t.Plan().Nodes[m.ID].Backups
+	backups := t.backupIDs(m)
 	if len(backups) == 0 {
 		return false
 	}
@@ -25,7 +25,7 @@ func (t *trial) outlastBackup() bool {
 	t.saw(partitioned)
 	t.later(away, t.Cut([]unit.NodeID{silent}, []unit.NodeID{m.ID}))
 	t.later(away-t.moment(), func() {
-		if home, has := t.Plan().Home(m.ID); has && t.chance(0.5) {
+		if home, has := t.Plan().Home(t.edgeOf(m)); has && t.chance(0.5) {
 			t.later(t.between(time.Second, 4*time.Second), t.Cut([]unit.NodeID{m.ID}, slices.DeleteFunc(slices.Clone(t.voters(home)), func(id unit.NodeID) bool { return id == silent })))
 		}
 		if t.chance(0.5) && !m.Replaced() {

@@ -24,6 +24,7 @@ const (
 	lists                         // see lists.go
 	tails                         // see tails.go
 	cabinets                      // see alone.go
+	couples                       // see pairs.go
 )
 
 // drawFocus makes a seed's first draws.
@@ -42,10 +43,12 @@ func drawFocus(r *rand.Rand) focus {
 }
 
 // oneEdge reports whether the seed keeps to one edge, which holds no replica if that can be helped.
-func (t *trial) oneEdge() bool { return t.focus == refoundings || t.focus == medleys }
+func (t *trial) oneEdge() bool { return t.focus&(refoundings|medleys|couples) != 0 }
 
 // longTerms reports whether the seed plays one story in a small cluster, whose fences would outlast any patience.
-func (t *trial) longTerms() bool { return t.focus == vigil || t.focus == tails }
+func (t *trial) longTerms() bool { return t.focus.longTerms() }
+
+func (f focus) longTerms() bool { return f == vigil || f == tails }
 
 // fault is one kind of trouble. Its strike reports whether it found a way to happen.
 type fault struct {
@@ -154,6 +157,9 @@ func (t *trial) startFaults() {
 		t.every(3*time.Second, &t.calm, func() { t.inflict(pick(r, cabinetPlots...)) })
 	}
 	areas := t.focus
+	if t.focus == couples {
+		areas, gap = 0, t.millis(1000, 3000)
+	}
 	if t.focus == refoundings {
 		areas = pick(r, refoundings, refoundings, refoundings, clocks, members, 0) // The plots meet the other kinds of fault too.
 		share, gap = pick(r, 0.15, 0.3, 0.5), t.millis(200, 500, 1500, 4000)

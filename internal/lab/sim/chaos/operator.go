@@ -113,7 +113,7 @@ func (t *trial) holdsNothing(id unit.NodeID) bool {
 			return false
 		}
 	}
-	return true
+	return !p.Nodes[id].IsStandby() || t.Check.Edge(p.EdgeOf(id)).Pair.SparesOther()
 }
 
 // endFence ends fences of one edge, or of all that have any.
@@ -132,7 +132,7 @@ func (t *trial) endFenceOf(id unit.NodeID) bool {
 		return false
 	}
 	choice := operator.FenceChoice{Every: t.chance(0.3), NeverAgain: t.chance(0.5)}
-	if fences := t.Status(id).Fences; len(fences) > 1 && t.chance(0.5) {
+	if fences := t.Status(t.Serving(id).ID).Fences; len(fences) > 1 && t.chance(0.5) {
 		choice.Named = []string{pick(t.rand, fences...).Name}
 	}
 	t.EndChosenFences(id, choice, func(err error) {
@@ -158,6 +158,10 @@ func (t *trial) giveUpBackups() (struck bool) {
 }
 
 func (t *trial) giveUp(m *world.Machine, backups ...unit.NodeID) {
+	if partner, paired := t.Plan().Partner(m.ID); paired && slices.Contains(backups, partner) {
+		t.giveUpHalf(m, t.Machines[partner])
+		return
+	}
 	m.Do(func() {
 		if gone := rig.GiveUp(m, backups); len(gone) > 0 {
 			t.Logf("an operator has %v give up its backups %v", m, gone)
@@ -170,14 +174,14 @@ func (t *trial) giveUp(m *world.Machine, backups ...unit.NodeID) {
 // forfeit cuts an edge's power, and has its quota freed once the stewards have missed it.
 func (t *trial) forfeit() bool {
 	m, dark := t.target(), t.between(2*time.Second, 6*time.Second)
-	if !t.mayReboot(m) {
+	if !t.mayRebootSite(m.ID) {
 		return false
 	}
-	t.end(m, true)
+	t.endSite(m.ID)
 	for at := time.Second; at < dark; at += time.Second {
 		t.later(at, func() { t.ForfeitDisks(m.ID, disk.MayStart, t.forfeited) })
 	}
-	t.startAfter(m, dark+t.moment())
+	t.startSiteAfter(m.ID, dark+t.moment())
 	return true
 }
 
@@ -193,12 +197,12 @@ func (t *trial) forfeitAlone() {
 		t.admitLittle(m.ID)
 		t.Run(20 * time.Millisecond)
 	}
-	m.PowerOff()
+	t.powerSiteOff(m.ID)
 	t.unaided = true // The operator knows that this machine is only dark.
 	t.Run(2500*time.Millisecond + t.Plan().LeaseOf(m.ID))
 	t.ForfeitDisks(m.ID, disk.MayStart, t.forfeited)
 	t.Run(t.moment())
-	t.StartOn(m)
+	t.startSite(m.ID)
 	t.unaided = false
 	t.awaitOrder()
 	t.audit(m)
@@ -227,7 +231,7 @@ func (t *trial) declarePutBack() bool {
 				return l.Kind != disk.Replica || t.harmed[replica{unit.StewardID(l.N), m.ID}].rolledBack
 			}
 			t.lose(m, slices.DeleteFunc(m.Disk.Logs(), spared), nil)
-			t.Check.Excuse(m.ID)
+			t.Check.Insists(m)
 			t.saw(putBackDeclared)
 			rig.NodeOn(m).DeclarePutBack()
 		}

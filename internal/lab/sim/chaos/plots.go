@@ -102,7 +102,7 @@ func (t *trial) returnLate() bool {
 // wipeUnshipped takes a disk while its backups cannot hear from it.
 func (t *trial) wipeUnshipped() bool {
 	m := t.target()
-	heal := t.Cut([]unit.NodeID{m.ID}, pick(t.rand, t.Others(m.ID), t.Plan().Nodes[m.ID].Backups))
+	heal := t.Cut([]unit.NodeID{m.ID}, pick(t.rand, t.Others(m.ID), t.backupIDs(m)))
 	t.later(t.between(100*time.Millisecond, 2*time.Second), func() {
 		if heal(); t.mayLoseDisks(m) {
 			t.takeDown(m, t.moment())
@@ -124,7 +124,7 @@ func (t *trial) liveUnseen() bool {
 		if left == 0 {
 			return
 		}
-		backups := t.Plan().Nodes[m.ID].Backups
+		backups := t.backupIDs(m)
 		heal := t.Cut([]unit.NodeID{m.ID}, slices.DeleteFunc(t.Others(m.ID), func(id unit.NodeID) bool {
 			return slices.Contains(backups, id) && id != backups[left%len(backups)] || !slices.Contains(backups, id) && t.chance(0.6)
 		}))
@@ -178,7 +178,7 @@ func (t *trial) undoChanges() bool {
 	})
 	t.later(t.between(200*time.Millisecond, 2*time.Second), func() {
 		if len(n.images) > 0 && t.rollBackTo(m, new(n.images[0]), t.moment()) {
-			t.later(t.spell(), t.Cut(pick(t.rand, t.Others(m.ID), t.Plan().Nodes[m.ID].Backups), []unit.NodeID{m.ID}))
+			t.later(t.spell(), t.Cut(pick(t.rand, t.Others(m.ID), t.backupIDs(m)), []unit.NodeID{m.ID}))
 		}
 	})
 	return true
@@ -191,7 +191,7 @@ func (t *trial) undoUnheard() bool {
 		return false
 	}
 	n := t.nodes[m.ID]
-	heal := t.Cut([]unit.NodeID{m.ID}, pick(t.rand, t.Others(m.ID), t.Plan().Nodes[m.ID].Backups))
+	heal := t.Cut([]unit.NodeID{m.ID}, pick(t.rand, t.Others(m.ID), t.backupIDs(m)))
 	t.later(100*time.Millisecond, func() { n.images, n.imageWanted = nil, true })
 	t.later(100*time.Millisecond+admitting, func() {
 		if t.later(pick(t.rand, 0, t.spell()), heal); len(n.images) > 0 {
@@ -256,21 +256,13 @@ func (t *trial) divideWitnesses(id unit.NodeID) (first, second []unit.NodeID) {
 // loseTwice takes an edge's disk, has its fence ended, and takes the next disk while that order is on its way or soon after.
 func (t *trial) loseTwice() bool {
 	m, ordered := t.target(), t.between(400*time.Millisecond, time.Second)
-	wipe := func() bool {
-		if !t.mayLoseDisks(m) {
-			return false
-		}
-		t.takeDown(m, t.moment())
-		t.wipeDisk(m)
-		return true
-	}
 	t.later(ordered-t.moment(), func() {
-		t.later(t.spell(), t.Cut([]unit.NodeID{m.ID}, pick(t.rand, nil, t.side(), t.Plan().Nodes[m.ID].Backups)))
+		t.later(t.spell(), t.Cut([]unit.NodeID{m.ID}, pick(t.rand, nil, t.side(), t.backupIDs(m))))
 	})
 	t.later(ordered, func() {
 		t.endFenceOf(m.ID)
-		t.later(t.between(time.Millisecond, time.Second), func() { wipe() })
+		t.later(t.between(time.Millisecond, time.Second), func() { t.wipeBriefly(m) })
 		t.later(t.between(time.Second, 2*time.Second), func() { t.endFenceOf(m.ID) })
 	})
-	return wipe()
+	return t.wipeBriefly(m)
 }

@@ -14,7 +14,7 @@ import (
 // Their keepers may restart meanwhile, and the edge may lose its disk.
 func (t *trial) failReads() (struck bool) {
 	m := t.target()
-	logs := backup.Logs(m.ID)
+	logs := backup.Logs(t.edgeOf(m))
 	for _, keeper := range t.backupsOf(m) {
 		if t.chance(0.3) {
 			continue
@@ -68,7 +68,7 @@ func (t *trial) mendAwaitedCopies() {
 		return
 	}
 	for _, edge := range t.Machines {
-		logs := backup.Logs(edge.ID)
+		logs := backup.Logs(t.edgeOf(edge))
 		for _, id := range t.Check.View(edge).Awaited {
 			switch keeper := t.Machines[id]; {
 			case !slices.ContainsFunc(logs[:], keeper.Disk.Unreadable):

@@ -54,6 +54,7 @@ func (t *trial) refoundStewardsOf(id unit.NodeID) (struck bool) {
 func (t *trial) serves(s unit.StewardID, id unit.NodeID) bool { return servesIn(t.Plan(), s, id) }
 
 func servesIn(p *plan.Plan, s unit.StewardID, id unit.NodeID) bool {
+	id = p.EdgeOf(id)
 	return slices.ContainsFunc(p.Links, func(l plan.Link) bool { return l.Steward == s && slices.Contains(l.Sharers, id) })
 }
 
@@ -279,7 +280,7 @@ func (t *trial) dropCopies(id unit.NodeID, but ...unit.NodeID) {
 			continue
 		}
 		t.end(m, false)
-		for _, log := range backup.Logs(id) {
+		for _, log := range backup.Logs(t.Plan().EdgeOf(id)) {
 			t.corruptLog(m, log)
 		}
 		t.startAfter(m, t.moment())
@@ -289,7 +290,7 @@ func (t *trial) dropCopies(id unit.NodeID, but ...unit.NodeID) {
 // fetchLate takes an edge's disk while one of its backups cannot answer, so that the break waits for it, or for an operator.
 func (t *trial) fetchLate() bool {
 	m := t.target()
-	backups := t.Plan().Nodes[m.ID].Backups
+	backups := t.backupIDs(m)
 	if len(backups) == 0 || !t.mayLoseDisks(m) {
 		return false
 	}

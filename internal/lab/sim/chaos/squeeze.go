@@ -41,7 +41,7 @@ func (t *trial) squeeze() {
 	})
 	t.counts[squeezes]++
 	if len(sessions) > 0 {
-		t.After(t.between(ttl/50, ttl), func() { t.restartAtOnce(pick(t.rand, sessions...).Edge) })
+		t.After(t.between(ttl/50, ttl), func() { t.restartAtOnce(t.half(pick(t.rand, sessions...).Edge).ID) })
 	}
 	t.After(t.between(ttl/50, ttl), func() {
 		if leader, _, led := t.Leader(link.Steward); led {

@@ -45,7 +45,7 @@ func (t *trial) startTenants() {
 		}
 	})
 	t.every(150*time.Millisecond, &t.quiet, func() {
-		m := t.Machines[pick(t.rand, t.hot, t.anyEdge())]
+		m := t.half(pick(t.rand, t.hot, t.anyEdge()))
 		r := request{Op: call.List, Limit: call.MaxPageSize, Owner: pick(t.rand, "", "", t.drawOwner())}
 		if t.uses(events) && t.chance(0.3) {
 			r = request{Op: call.ListEvents, Limit: call.MaxPageSize, After: t.states[m].cursor}
@@ -63,7 +63,7 @@ type pair struct {
 func (t *trial) startBatches() {
 	var pairs []pair
 	t.every(t.millis(20, 60), &t.quiet, func() {
-		switch m := t.Machines[pick(t.rand, t.hot, t.hot, t.anyEdge())]; {
+		switch m := t.half(pick(t.rand, t.hot, t.hot, t.anyEdge())); {
 		case t.Check.View(m).Unconfirmed > 0 && len(t.states[m].recent) > 0 && t.chance(0.1):
 			t.swap(m)
 		case t.chance(0.3):
@@ -116,7 +116,7 @@ func (t *trial) sendPair(p pair, r request) {
 			parts[i].Options = nil // They would give the two different rates.
 		}
 	}
-	t.sendBatch(t.Machines[p.edge], parts)
+	t.sendBatch(t.half(p.edge), parts)
 }
 
 func (t *trial) sendBatch(m *world.Machine, parts []request) {

@@ -60,7 +60,7 @@ func (t *trial) runFastAlike() {
 	term := t.Plan().MaxTTL
 	t.Run(term + time.Second) // What has filled the links expires.
 	for _, id := range t.Active() {
-		t.admitOnEachLink(t.Machines[id])
+		t.admitOnEachLink(t.Serving(id))
 	}
 	t.Run(t.between(50*time.Millisecond, term/2))
 	fast, step := pick(t.rand, t.Others(), t.Others(), t.side()), t.between(300*time.Millisecond, pick(t.rand, term, 3*time.Hour)+time.Second)
@@ -87,7 +87,7 @@ func (t *trial) runFastAlike() {
 	}
 	t.await(patience, "the end of what was reserved", func() string {
 		for _, id := range t.Active() {
-			if e := t.Check.Edge(id); e.Live > 0 {
+			if e := t.Check.View(t.Serving(id)); e.Live > 0 {
 				return fmt.Sprintf("n%d keeps the room of %d reservations", id, e.Live)
 			}
 		}

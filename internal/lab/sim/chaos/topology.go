@@ -56,7 +56,10 @@ func (t *trial) drawTopology(features plan.Features) *topology.Topology {
 		t.drawTenants(net)
 	}
 	if t.uses(outages) {
-		return t.drawInventory(net)
+		net = t.drawInventory(net)
+	}
+	if t.pairs && !t.uses(mixedReleases) {
+		t.drawStandbys(net)
 	}
 	return net
 }
@@ -225,7 +228,7 @@ func (t *trial) bringBack(net *topology.Topology) {
 		net.Links[t.addLink(net)].ID = l.Name
 		t.setPath(net, &net.Edges[0])
 	}
-	if len(t.Machines) < maxMachines && !n.StewardMachine && !slices.ContainsFunc(net.Edges, func(e topology.Edge) bool { return e.ID == n.Name }) {
+	if len(t.Machines) < maxMachines && n.IsEdge() && !slices.ContainsFunc(net.Edges, func(e topology.Edge) bool { return e.ID == n.Name }) {
 		t.addEdge(net, n.Region)
 		added := &net.Edges[len(net.Edges)-1]
 		added.ID, added.TrustDisk = n.Name, cmp.Or(n.TrustDisk, plan.TrustNever) // The faults go by the newest plan's word on a disk.

@@ -52,7 +52,7 @@ func (t *trial) leaveMinorityDark() {
 	t.RunUntil(t.Net.LastArrival)
 	t.await(bareMajorityPatience, "the nodes that have power", func() string {
 		for _, id := range t.Active() {
-			if e := t.Check.Edge(id); !e.Ready && !slices.Contains(t.dark, id) {
+			if e := t.Check.View(t.Serving(id)); !e.Ready && !slices.Contains(t.dark, t.Plan().EdgeOf(id)) {
 				return fmt.Sprintf("n%d is not ready: %s", id, e.Waiting)
 			}
 		}

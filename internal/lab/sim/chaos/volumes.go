@@ -41,7 +41,7 @@ func (t *trial) startArchivist() {
 	}
 	p := newPass()
 	t.every(t.millis(30, 100), &t.calm, func() {
-		m := t.Machines[t.hot]
+		m := t.half(t.hot)
 		if !m.Up() {
 			return
 		}
@@ -121,6 +121,7 @@ func (t *trial) auditVolumes() {
 	if t.chance(0.5) {
 		t.damageVolumes(m.ID)
 	}
+	m = t.Serving(t.hot)
 	p, refusedAt := newPass(), []call.EventCursor(nil)
 	t.await(patience, "all of an edge's events", func() string {
 		for stuck := false; !p.done && !stuck; {
@@ -137,8 +138,8 @@ func (t *trial) auditVolumes() {
 		}
 		return "the reader has not reached the present"
 	})
-	for _, holder := range append(t.Plan().Keepers(m.ID), m.ID) {
-		for _, v := range volumesOf(m.ID, t.Machines[holder]) {
+	for _, holder := range append(t.Plan().Keepers(t.hot), t.Plan().Halves(t.hot)...) {
+		for _, v := range volumesOf(t.hot, t.Machines[holder]) {
 			t.counts[volumesKept]++
 			has := func(c call.EventCursor) bool { return c.Stream == v.Stream && v.First <= c.Next && c.Next < v.Rest }
 			if t.Machines[holder].Up() && slices.ContainsFunc(refusedAt, has) {
@@ -151,7 +152,7 @@ func (t *trial) auditVolumes() {
 // damageVolumes ruins some copies of an edge's volumes, and often all copies of one.
 func (t *trial) damageVolumes(edge unit.NodeID) {
 	t.lostData = true
-	for _, holder := range append(t.Plan().Keepers(edge), edge) {
+	for _, holder := range append(t.Plan().Keepers(edge), t.Plan().Halves(edge)...) {
 		m := t.Machines[holder]
 		if !m.Up() {
 			continue

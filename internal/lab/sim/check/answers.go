@@ -18,6 +18,7 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 	}
 	c.ops[t] = nil
 	c.settle(o, a.Waited)
+	c.checkOvertaken(o, a)
 	// Unavailable is also what an edge says of a change that is waiting on a stalled disk.
 	o.saved, o.void = o.process.savedBy(), a.Outcome != call.OK && a.Outcome != call.Unavailable
 	if a.Outcome == call.OK || a.Outcome == call.NotFound || a.Outcome == call.Ended {
@@ -49,7 +50,7 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 	for _, twin := range r.keptTwins() {
 		c.recount(twin)
 	}
-	if a.Outcome != call.Unavailable && a.Outcome != call.Invalid { // A run that a later one has left behind still says these.
+	if !claimsNothing(a) {
 		r.keepVersion(o.process)
 	}
 }

@@ -40,6 +40,7 @@ type Counts struct {
 	Undone    uint64 // ids with an answered change in a tail
 	Kept      uint64 // restored reservations that outlived their fence on an operator's word
 	Fits      uint64 // confirmations after a break, each held to the quota alone
+	Takeovers uint64 // runs that have continued a log which they had as the standby
 	TailCalls uint64 // calls that named a revision from a tail
 }
 
@@ -65,11 +66,12 @@ type Checker struct {
 	refoundedAt unit.Time // a refounded steward last committed its first entry then
 	dormant     map[*world.Machine]*process
 	excuses     map[*world.Machine]*excuse
-	unclear     []*reservation // those whose claims have several routes
-	trial       bool           // this is a copy that tries one of them, and halts nothing
+	insisting   map[*world.Machine]insistence
+	unclear     []*reservation         // those whose claims have several routes
+	trial       bool                   // this is a copy that tries one of them, and halts nothing
 }
 
-// edge is what the checker knows of one node.
+// edge is what the checker knows of one node, and of its standby.
 type edge struct {
 	id           unit.NodeID
 	processes    []*process // more than one while a clone runs beside its original
@@ -83,10 +85,12 @@ type edge struct {
 	taken        call.Ticket                // its latest request
 	held         map[*plan.Plan]call.Ticket // what that was when each plan was last seen
 	runs         map[unit.RunID]run
-	newest       unit.RunNumber               // the highest of those
-	closed       map[unit.RunID]*closing      // the runs that have begun a clean stop
-	registered   map[unit.RunID]bool          // the runs that home has checked in
-	machines     map[*world.Machine]unit.Time // when a process was last seen on each
+	newest       unit.RunNumber                   // the highest of those
+	closed       map[unit.RunID]*closing          // the runs that have begun a clean stop
+	registered   map[unit.RunID]bool              // the runs that home has checked in
+	latest       map[unit.IncarnationID]unit.Mark // the last of those in each incarnation
+	paired       unit.Mark                        // Home lists both halves, by the word of this run. It is zero otherwise.
+	machines     map[*world.Machine]unit.Time     // when a process was last seen on each
 	crashes      int
 	forfeited    bool        // an operator has had its quota taken,
 	forfeitedAt  call.Ticket // last before this request
@@ -117,7 +121,7 @@ type process struct {
 func New(w *world.World, p *plan.Plan) *Checker {
 	c := &Checker{
 		world: w, linkIDs: map[string]unit.LinkID{}, committed: map[unit.LinkID]bool{},
-		dormant: map[*world.Machine]*process{}, excuses: map[*world.Machine]*excuse{},
+		dormant: map[*world.Machine]*process{}, excuses: map[*world.Machine]*excuse{}, insisting: map[*world.Machine]insistence{},
 	}
 	c.adopt(p)
 	return c
@@ -142,11 +146,12 @@ func (c *Checker) Fail(name Name, format string, args ...any) {
 }
 
 func (c *Checker) edge(id unit.NodeID) *edge {
+	id = c.plan.EdgeOf(id)
 	for int(id) >= len(c.edges) {
 		e := &edge{
 			id: unit.NodeID(len(c.edges)), routes: map[string][]pastRoute{}, held: map[*plan.Plan]call.Ticket{},
 			sequences: map[uint64]call.Event{}, origins: map[revisionOf]*origin{}, closed: map[unit.RunID]*closing{},
-			runs: map[unit.RunID]run{}, registered: map[unit.RunID]bool{}, machines: map[*world.Machine]unit.Time{},
+			runs: map[unit.RunID]run{}, registered: map[unit.RunID]bool{}, latest: map[unit.IncarnationID]unit.Mark{}, machines: map[*world.Machine]unit.Time{},
 		}
 		c.edges = append(c.edges, e)
 	}
@@ -189,8 +194,12 @@ func (c *Checker) observe(m *world.Machine, n Node) *process {
 	for _, o := range p.waiting {
 		o.accounts = append(o.accounts, p.view.Accounts)
 	}
-	c.follow(p)
+	known := len(p.edge.incarnations)
+	if c.follow(p); p.broke() && len(p.edge.incarnations) > known {
+		c.checkPairedBreak(p)
+	}
 	c.followRun(p)
+	c.followPair(p)
 	c.checkExit(p)
 	return p
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -13,6 +14,8 @@ import (
 type eventRecord struct {
 	shown   map[uint64]shownEvent           // by number
 	cursors map[call.EventCursor]*unit.Mark // Each was given out when the log was synced so far.
+
+	readings []reading
 
 	// The events from first to next have been played in order, and live is what they leave.
 	first, next uint64
@@ -25,6 +28,14 @@ type shownEvent struct {
 	saved *unit.Mark
 }
 
+// reading says that a process has shown the events before next.
+type reading struct {
+	next    uint64
+	process *process
+	written unit.Mark // Its log ended here, but for a frame of that same step.
+	settled unit.Mark // It has since confirmed this later frame, or none yet.
+}
+
 func newEventRecord() eventRecord {
 	return eventRecord{shown: map[uint64]shownEvent{}, cursors: map[call.EventCursor]*unit.Mark{}, live: map[string]call.Reservation{}}
 }
@@ -35,9 +46,43 @@ func (c *Checker) restoreEvents(in *incarnation) {
 	maps.DeleteFunc(v.shown, func(_ uint64, event shownEvent) bool { return !in.holds(event.saved) })
 	maps.Copy(v.cursors, old.cursors)
 	maps.DeleteFunc(v.cursors, func(_ call.EventCursor, saved *unit.Mark) bool { return !in.holds(saved) })
+	for _, p := range in.edge.processes {
+		if p.view.Written.Incarnation == in.name && p.view.Resequenced != 0 {
+			c.resequence(in, p.view.Resequenced)
+		}
+	}
 	if len(v.cursors) > 0 {
 		v.first, v.next, v.whole = old.first, old.first, old.whole
 		c.play(in)
+	}
+}
+
+// resequence is for a pair's break whose sequences leap at an event that the log has. All else of those events must stay as it was.
+func (c *Checker) resequence(in *incarnation, first uint64) {
+	if !slices.ContainsFunc(c.plan.Nodes, func(n plan.Node) bool { return n.IsStandby() && *n.StandbyOf == in.edge.id }) {
+		c.Fail(BadEvents, "n%d has never had a standby, but gives its events from %d on new sequences", in.edge.id, first)
+	}
+	for _, r := range in.parent.events.readings {
+		if r.next > first && r.settled != (unit.Mark{}) && in.holds(&r.settled) {
+			c.Fail(BadEvents, "n%d gives its events from %d on new sequences, though its log goes on after those before %d were shown", in.edge.id, first, r.next)
+		}
+	}
+	for number, event := range in.events.shown {
+		if number >= first {
+			event.Sequence = uint64(in.name) + number - first
+			in.events.shown[number] = event
+		}
+	}
+	maps.DeleteFunc(in.events.cursors, func(at call.EventCursor, _ *unit.Mark) bool { return at.Next > first })
+}
+
+// settleReadings notes how far a process has confirmed its log since it showed events.
+func (p *process) settleReadings() {
+	readings, saved := p.incarnation.events.readings, p.view.Saved
+	for i := len(readings) - 1; i >= 0 && readings[i].settled == (unit.Mark{}); i-- {
+		if r := &readings[i]; r.process == p && r.written.Run == saved.Run && saved.Pos > r.written.Pos+1 {
+			r.settled = saved
+		}
 	}
 }
 
@@ -52,6 +97,7 @@ func (c *Checker) eventsListed(o *op, a *call.Answer) {
 		return
 	}
 	page, first := a.Page, a.Page.After.Next-uint64(len(a.Page.Events))
+	v.readings = append(v.readings, reading{next: page.After.Next, process: o.process, written: o.process.view.Written})
 	if len(page.Gaps) > 0 || c.FewEvents && (fromStart || o.After.Next != first) {
 		c.checkThinned(o, page)
 		return

@@ -38,6 +38,7 @@ type op struct {
 	knewTime   bool          // and this
 	inDoubt    bool          // and this
 	overdrawn  bool          // It showed some reservation as unconfirmed then.
+	overtaken  bool          // see process.overtaken
 	takenUnder plan.Version  // that of its first plan, if it waits for another
 	void       bool          // its answer says that it changed nothing
 	refused    bool          // a later Reserve of its id has been told that no attempt holds anything
@@ -141,7 +142,7 @@ func (c *Checker) Submitted(m *world.Machine, n Node, req call.Request) call.Tic
 		Request: req, ticket: ticket, order: turn(ticket), at: c.world.Time(), after: p.view.Written,
 		edge: p.edge, process: p, in: p.incarnation, plan: n.Plan(), takenUnder: n.Plan().Version,
 		accounts: [][]view.Account{p.view.Accounts}, ready: p.view.Ready, knewTime: p.view.Clock.Trusted,
-		inDoubt: p.view.InDoubt, overdrawn: p.view.Unconfirmed > 0, down: p.linksDown(n.Plan()),
+		inDoubt: p.view.InDoubt, overdrawn: p.view.Unconfirmed > 0, down: p.linksDown(n.Plan()), overtaken: p.overtaken(),
 	}
 	c.ops = append(c.ops, o)
 	if req.Wait == 0 {

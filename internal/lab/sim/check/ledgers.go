@@ -63,7 +63,7 @@ func (c *Checker) readLedger(p *process, n Node, id unit.StewardID) {
 				s.opened[e.Node] = c.world.Time()
 			}
 			if home, has := c.plan.Home(e.Node); has && home == id {
-				c.edge(e.Node).registered[e.Heard.Run] = true
+				c.noteCheckIn(c.edge(e.Node), e.Heard)
 			}
 		}
 		if s.at, s.view = at, v; len(v.Voters) == 1 {

@@ -25,7 +25,7 @@ func trusts(p *plan.Plan, m *world.Machine) bool {
 
 // watchStop notes whether a machine's log is closed. A process with no verdict leaves it as it was.
 func (c *Cluster) watchStop(m *world.Machine) {
-	if c.Check.View(m).Verdict != view.Undecided {
+	if v := c.Check.View(m); v.Verdict != view.Undecided || v.Stage == view.StandingBy {
 		c.closed[m] = m.Stopping() && NodeOn(m).Stopped() && !NodeOn(m).LeavesLogOpen() && m.Disk.Unsynced(EdgeLog) == 0 && !m.Holding()
 	}
 }
@@ -94,7 +94,7 @@ func (c *Cluster) Move(id unit.NodeID) *world.Machine {
 // PowerOffOriginals cuts the power of every machine that once had the node.
 func (c *Cluster) PowerOffOriginals(id unit.NodeID) {
 	for _, m := range c.Originals {
-		if m.ID == id {
+		if c.Plan().EdgeOf(m.ID) == c.Plan().EdgeOf(id) {
 			m.PowerOff()
 		}
 	}
@@ -103,7 +103,7 @@ func (c *Cluster) PowerOffOriginals(id unit.NodeID) {
 // scrapOriginals sees to it that none of those machines starts again.
 func (c *Cluster) scrapOriginals(id unit.NodeID) {
 	for _, m := range c.Originals {
-		if m.ID == id && !slices.Contains(c.scrapped, m) {
+		if c.Plan().EdgeOf(m.ID) == c.Plan().EdgeOf(id) && !slices.Contains(c.scrapped, m) {
 			c.scrapped = append(c.scrapped, m)
 		}
 	}

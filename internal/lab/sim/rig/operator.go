@@ -3,6 +3,7 @@ package rig
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 
 	v1 "headroom/api/headroomv1"
@@ -45,7 +46,7 @@ func (c *Cluster) Status(id unit.NodeID) *v1.GetEdgeResponse {
 
 // ShowsFence reports whether 'headroom fence end' would offer to end a fence of the edge.
 func (c *Cluster) ShowsFence(id unit.NodeID) bool {
-	edge := c.Status(id)
+	edge := c.Status(c.Serving(id).ID)
 	return edge.GetReady() && len(edge.Fences) > 0
 }
 
@@ -57,7 +58,8 @@ func (c *Cluster) EndFences(id unit.NodeID, then func(error)) {
 // EndChosenFences does as an operator who attests truthfully to what 'fence end' asks. The edge's old machines lose power,
 // and all that was admitted under the fences which it marks as ending is stopped, except what the edge has.
 func (c *Cluster) EndChosenFences(id unit.NodeID, choice operator.FenceChoice, then func(error)) {
-	m, shown := c.Machines[id], c.Status(id)
+	m := c.Serving(id)
+	shown := c.Status(m.ID)
 	if shown == nil {
 		then(errors.New("the edge does not answer"))
 		return
@@ -75,7 +77,7 @@ func (c *Cluster) EndChosenFences(id unit.NodeID, choice operator.FenceChoice, t
 		if c.PowerOffOriginals(id); choice.NeverAgain {
 			c.scrapOriginals(id)
 		}
-		c.PermitFenceEnd(id, incarnations(order.Fences))
+		c.PermitFenceEnd(c.Plan().EdgeOf(id), incarnations(order.Fences))
 		err := GiveOrder(m, order)
 		if c.Logf("an operator ends the fences %v of %v's %d: %v", order.Fences, m, len(shown.Fences), err); err == nil {
 			c.Check.Attested(m, incarnations(order.Fences))
@@ -128,7 +130,7 @@ func (c *Cluster) Forfeit(id unit.NodeID, done func()) { c.ForfeitDisks(id, disk
 // ForfeitDisks has every steward's leader free the quota of an edge, for as long as all its machines are dark.
 func (c *Cluster) ForfeitDisks(id unit.NodeID, old disk.Fate, done func()) {
 	c.PowerOffOriginals(id)
-	dead := c.Machines[id]
+	id, dead := c.Plan().EdgeOf(id), c.Halves(id)
 	for s := range unit.StewardID(len(c.Plan().Stewards)) {
 		leader, v, _ := c.Leader(s)
 		for _, standing := range v.Edges {
@@ -137,7 +139,7 @@ func (c *Cluster) ForfeitDisks(id unit.NodeID, old disk.Fate, done func()) {
 			}
 			m := c.Machines[leader]
 			m.Do(func() {
-				if !dead.Booted() && !dead.Replaced() && NodeOn(m).Forfeit(s, id, standing.Epoch, old) == nil {
+				if slices.Equal(dead, c.Halves(id)) && !slices.ContainsFunc(dead, (*world.Machine).Booted) && NodeOn(m).Forfeit(s, id, standing.Epoch, old) == nil {
 					c.Logf("an operator has s%d free the quota of n%d", s, id)
 					c.Check.Forfeited(id)
 					done()

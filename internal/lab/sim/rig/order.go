@@ -49,8 +49,8 @@ func (c *Cluster) Disorder() string {
 	}
 	for _, id := range c.Active() {
 		switch e := c.Check.Edge(id); {
-		case !e.Ready:
-			return fmt.Sprintf("n%d is not ready: %s", id, e.Waiting)
+		case !c.InOrder(id):
+			return fmt.Sprintf("n%d is not ready: %s", id, c.Waiting(id))
 		case c.Node(id).Plan().Rank() != p.Rank():
 			return fmt.Sprintf("n%d has plan %d, not %d", id, e.Plan, p.Version)
 		}
@@ -81,7 +81,7 @@ func (c *Cluster) Weakness() string {
 func (c *Cluster) AwaitBackups(limit time.Duration) {
 	wanted := map[unit.NodeID]unit.Mark{}
 	for _, id := range c.Active() {
-		wanted[id] = c.Check.Edge(id).Saved
+		wanted[id] = c.Check.View(c.Serving(id)).Saved
 	}
 	for _, copied := range []func(id, keeper unit.NodeID) unit.Mark{c.received, c.BackedUp} {
 		var lacking string
@@ -95,7 +95,7 @@ func (c *Cluster) unbacked(wanted map[unit.NodeID]unit.Mark, copied func(id, kee
 	for _, id := range c.Active() {
 		for _, keeper := range c.Plan().Nodes[id].Backups {
 			has, want := copied(id, keeper), wanted[id]
-			if now := c.Check.Edge(id).Saved; has.Run != now.Run || has.Run == want.Run && has.Pos < want.Pos {
+			if now := c.Check.View(c.Serving(id)).Saved; has.Run != now.Run || has.Run == want.Run && has.Pos < want.Pos {
 				return fmt.Sprintf("n%d has synced %+v of the log of n%d, which had reached %+v", keeper, has, id, want)
 			}
 		}
@@ -140,7 +140,7 @@ func WholeTo(stored []disk.Frame) (end unit.Mark) {
 
 // Share is an edge's own view of its part of a link.
 func (c *Cluster) Share(edge unit.NodeID, link unit.LinkID) view.Share {
-	for _, a := range c.Check.Edge(edge).Accounts {
+	for _, a := range c.Check.View(c.Serving(edge)).Accounts {
 		if i := slices.IndexFunc(a.Links, func(s view.Share) bool { return s.Link == link }); i >= 0 {
 			return a.Links[i]
 		}

@@ -68,7 +68,9 @@ func NewAt(features plan.Features, t *topology.Topology, config world.Config) *C
 func (c *Cluster) Grow() []*world.Machine {
 	had := len(c.Machines)
 	for p := c.Plan(); len(c.Machines) < len(p.Nodes); {
-		c.Add()
+		if m := c.Add(); p.Nodes[m.ID].IsStandby() {
+			c.Check.ExcuseOn(m) // It has no log until it has paired.
+		}
 		c.folders = append(c.folders, p)
 	}
 	return c.Machines[had:]
@@ -131,7 +133,7 @@ func (c *Cluster) midStep(m *world.Machine) { c.Check.MidStep(m, NodeOn(m)) }
 
 // Ask sends a client's request. If then is not nil, it gets the answer, should one come.
 func (c *Cluster) Ask(id unit.NodeID, r call.Request, then func(*call.Answer)) {
-	c.AskOn(c.Machines[id], r, then)
+	c.AskOn(c.Serving(id), r, then)
 }
 
 // AskOn is Ask for a client that talks to one machine, which may have been replaced.
@@ -141,7 +143,7 @@ func (c *Cluster) AskOn(m *world.Machine, r call.Request, then func(*call.Answer
 
 // AskTogether is Ask for requests that one step takes, as it does a batch. Their changes share a frame of the log.
 func (c *Cluster) AskTogether(id unit.NodeID, requests []call.Request, then func(call.Request, *call.Answer)) {
-	m := c.Machines[id]
+	m := c.Serving(id)
 	m.Ask(func() {
 		for _, r := range requests {
 			c.submit(m, r, func(a *call.Answer) { then(r, a) })
