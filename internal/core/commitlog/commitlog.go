@@ -37,6 +37,9 @@ var ID = disk.LogID{Kind: disk.Edge}
 // NotSaving is the answer to a request whose records the disk has failed to sync.
 var NotSaving = call.Answer{Outcome: call.Unavailable, Cause: "the edge's disk is not saving; the request may yet take effect, so repeat it"}
 
+// unmirrored is past every frame.
+const unmirrored = ^unit.Position(0)
+
 // Log is the writing end of an edge's log.
 type Log struct {
 	env     env.Env
@@ -46,12 +49,14 @@ type Log struct {
 
 	next    unit.Position // The next frame will have this position.
 	written unit.Position // This is the last frame handed to the disk.
-	saved   unit.Position // This is the last frame synced.
+	mirror  unit.Position // The standby has synced this one. It is unmirrored unless answers wait for that.
+	saved   unit.Position // This is the last frame synced wherever it must be.
 	needed  unit.Position // This frame holds the latest change.
 	freedAt unit.Position // This is the last written frame that holds a release or an expiry.
 	freed   bool          // The next frame will hold one.
 
 	flights []flight // Written but not synced, oldest first.
+	stored  int      // So many of them are synced here, and wait for the standby.
 	waiters []waiter // In order of position.
 }
 
@@ -69,7 +74,7 @@ type waiter struct {
 
 // New continues a log that is synced up to a position.
 func New(e env.Env, end unit.Position) *Log {
-	return &Log{env: e, next: end + 1, written: end, saved: end}
+	return &Log{env: e, next: end + 1, written: end, mirror: unmirrored, saved: end}
 }
 
 // Spare returns an empty slice to encode a record onto. Appending that record then copies nothing.
@@ -100,7 +105,7 @@ func (l *Log) Waiting() int { return len(l.waiters) }
 func (l *Log) Due() bool { return l.needed > l.written }
 
 // Busy reports whether a frame is on its way to the disk.
-func (l *Log) Busy() bool { return len(l.flights) > 0 }
+func (l *Log) Busy() bool { return len(l.flights) > l.stored }
 
 // Next returns the position of the frame that is being filled.
 func (l *Log) Next() unit.Position { return l.next }
@@ -121,18 +126,18 @@ func (l *Log) LastFree() unit.Position {
 
 // StallsAt returns when the disk will count as not saving, unless a sync ends first.
 func (l *Log) StallsAt() unit.Mono {
-	if len(l.flights) == 0 {
+	if !l.Busy() {
 		return unit.Never
 	}
-	return l.flights[0].stallsAt
+	return l.flights[l.stored].stallsAt
 }
 
 // Watch looks at how long the disk is taking, and returns when to do so again.
 func (l *Log) Watch(now unit.Mono) unit.Mono {
-	if now >= l.StallsAt() || len(l.flights) == 0 {
+	if now >= l.StallsAt() || !l.Busy() {
 		return unit.Never
 	}
-	f := &l.flights[0]
+	f := &l.flights[l.stored]
 	if slowAt := f.at.Add(StallAfter - stallGrace); now < slowAt {
 		return slowAt
 	}
@@ -142,6 +147,9 @@ func (l *Log) Watch(now unit.Mono) unit.Mono {
 
 // AnswerSaved gives a copy of an answer once every change so far is synced.
 func (l *Log) AnswerSaved(now unit.Mono, t call.Ticket, a *call.Answer) {
+	if l.Mirrored() { // Only a new frame shows that the standby has not taken over.
+		l.Touch()
+	}
 	switch {
 	case l.saved >= l.needed:
 		l.env.Answer(t, a)
@@ -192,9 +200,33 @@ func (l *Log) Sealed() bool { return l.sealed }
 
 // Saved takes the news that more frames are synced, and gives the answers that waited for them.
 func (l *Log) Saved(frames int) {
-	invariant.Check(frames > 0 && frames <= len(l.flights), "only written frames are synced")
+	invariant.Check(frames > 0 && l.stored+frames <= len(l.flights), "only written frames are synced")
+	l.stored += frames
+	l.confirm()
+}
+
+// AwaitMirror has no frame after one count as synced, since a standby has no more.
+func (l *Log) AwaitMirror(has unit.Position) {
+	l.mirror = has
+	l.confirm()
+}
+
+// DropMirror undoes AwaitMirror.
+func (l *Log) DropMirror() { l.AwaitMirror(unmirrored) }
+
+// Mirrored reports whether frames wait for a standby.
+func (l *Log) Mirrored() bool { return l.mirror != unmirrored }
+
+func (l *Log) confirm() {
+	frames := l.stored
+	for frames > 0 && l.flights[frames-1].pos > l.mirror {
+		frames--
+	}
+	if frames == 0 {
+		return
+	}
 	l.saved = l.flights[frames-1].pos
-	l.flights = slices.Delete(l.flights, 0, frames)
+	l.flights, l.stored = slices.Delete(l.flights, 0, frames), l.stored-frames
 	n := 0
 	for ; n < len(l.waiters) && l.waiters[n].after <= l.saved; n++ {
 		l.env.Answer(l.waiters[n].ticket, &l.waiters[n].answer)

@@ -34,7 +34,7 @@ func (r *Runner) heedVerdict() {
 	failed, contradicted := r.judging.Failed()
 	switch standings, passed := r.judging.Passed(); {
 	case r.judging.Superseded():
-		r.standDown()
+		r.standDown(nil)
 	case failed && contradicted:
 		r.wentBack = start.Contradicted
 		r.refute(record.Refutation{Why: start.Contradicted})

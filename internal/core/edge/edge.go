@@ -11,6 +11,7 @@
 //	events   the events, in memory and in volumes, and their readers
 //	store    what a log rebuilds, and the recording of each change to that
 //	durable  frames, compaction, space, backups and the close
+//	pair     the stream to a standby, and that standby
 //	start    the verdict: continue or break
 //	charge   the one way to change a reservation, which asserts that it fits
 //	admit    the decisions
@@ -25,11 +26,13 @@ import (
 	"headroom/internal/core/edge/admit"
 	"headroom/internal/core/edge/durable"
 	"headroom/internal/core/edge/events"
+	"headroom/internal/core/edge/pair"
 	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/edge/record"
 	"headroom/internal/core/edge/start"
 	"headroom/internal/core/edge/store"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/trail"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
 	"headroom/internal/core/view"
@@ -48,14 +51,19 @@ type Edge struct {
 	frames  *durable.Frames
 	quota   *quota.Accounts
 	desk    *admit.Desk
+	pair    *pair.Leader
 
 	verdict     start.Verdict
 	from        unit.Mark // The log that the start took ended here.
+	resequenced uint64    // See start.Outcome.
 	startRecord unit.Position
-	registered  unit.Mark    // The log was synced this far when home checked the run in. It is zero until then.
-	aloneAt     unit.Mono    // It may answer from then on without that. It is Never unless the disk is trusted.
-	alone       bool         // It has begun to.
-	dismissal   *call.Answer // It is set once the run has been abandoned.
+	registered  unit.Mark // The log was synced this far when home checked the run in. It is zero until then.
+	aloneAt     unit.Mono // It may answer from then on without that. It is Never unless the disk is trusted.
+	alone       bool      // It has begun to.
+	resumable   bool
+	offered     bool
+	shownPaired bool         // The stewards have been told so.
+	dismissal   *call.Answer // It is set once the run has been abandoned, or is handed over.
 
 	choresAt      unit.Mono // What a routine step passes over is due then.
 	adoption      *quota.Adoption
@@ -64,7 +72,7 @@ type Edge struct {
 
 // openEdge returns the run that a start has decided on, and the job that must be done before it can begin.
 func openEdge(s *site, p *plan.Plan, out *start.Outcome) (*Edge, work.Job) {
-	e := &Edge{site: s, plan: p, state: out.Log.State, verdict: out.Verdict, from: out.From, aloneAt: unit.Never}
+	e := &Edge{site: s, plan: p, state: out.Log.State, verdict: out.Verdict, from: out.From, resequenced: out.Resequenced, aloneAt: unit.Never}
 	resumed := out.Kind == view.Resumed
 	e.log = commitlog.New(e.env, e.state.Lineage.Head().Pos)
 	if !resumed && !out.Rewritten {
@@ -76,9 +84,13 @@ func openEdge(s *site, p *plan.Plan, out *start.Outcome) (*Edge, work.Job) {
 		Holder: e, State: e.state, Save: e.records.SaveState, Self: e.self, Plan: p, Env: e.env, Rand: e.rand, Clock: e.clock, Log: e.log, Pacer: e.pacer,
 	})
 	e.records.ChangedAccounts = e.quota.Changed
+	e.pair = pair.NewLeader(pair.LeaderConfig{
+		Machine: e.machine, Env: e.env, Clock: e.clock, Log: e.log, State: e.state, Save: e.records.SaveState, Home: e.quota.Leader, Mark: e.markRun,
+	})
+	e.pair.SetPlan(p)
 	e.frames = durable.Open(durable.Config{
 		Self: e.self, Plan: p, Env: e.env, Clock: e.clock, Pacer: e.pacer, Log: e.log, Records: e.records, Events: e.shelf, DiskSpace: e.diskSpace, PlanStalled: e.planStalled,
-		Sums: func() *usage.Table { return e.desk.Usage }, Home: e.quota.HomeLeader, Witnesses: e.quota.TakeWitnesses, Bypassed: func() { e.markRun(false) },
+		Sums: func() *usage.Table { return e.desk.Usage }, Home: e.quota.HomeLeader, Witnesses: e.quota.TakeWitnesses, Bypassed: e.forbidResuming, Mirror: e.pair,
 	}, out.Log, out.Rewritten)
 	e.records.Book.CountIn(e.pacer)
 	e.records.Fit(e.memory)
@@ -114,6 +126,7 @@ func (e *Edge) begin(out *start.Outcome, boot disk.Boot) {
 	e.desk.RecallRefusals(boot)
 	if out.Kind == view.Resumed {
 		e.quota.ResumeAccounts(boot)
+		e.pair.Resume(trail.Recall[start.Run](boot, runKey).Stance)
 		e.register()
 	}
 	if out.KeepsAccounts {
@@ -140,21 +153,32 @@ func (e *Edge) isRegistered() bool { return e.registered != unit.Mark{} }
 
 // register lets the run answer, ship and check in elsewhere. Any later start must now hear of it.
 func (e *Edge) register() {
-	e.registered, e.records.Branch = e.frames.End(), 0
+	if !e.mustBranch() {
+		e.records.Branch = 0
+	}
+	e.registered, e.resumable = e.frames.End(), true
 	e.markSecret(e.state.Backups)
-	e.markRun(true)
+	e.markRun()
 	e.quota.Register()
+	e.pair.Begin()
 	e.frames.BeginShipping()
 }
 
-func (e *Edge) markRun(resumable bool) {
+func (e *Edge) forbidResuming() {
+	e.resumable = false
+	e.markRun()
+}
+
+func (e *Edge) markRun() {
 	if e.isRegistered() {
-		e.env.Remember(runKey, codec.Marshal(&start.Run{Mark: e.registered, Resumable: resumable}))
+		e.env.Remember(runKey, codec.Marshal(&start.Run{Mark: e.registered, Resumable: e.resumable, Stance: e.pair.Stance}))
 	}
 }
 
 // serves reports whether requests may be decided.
-func (e *Edge) serves() bool { return (e.isRegistered() || e.alone) && !e.frames.IsClosing() }
+func (e *Edge) serves() bool {
+	return (e.isRegistered() || e.alone) && !e.frames.IsClosing() && !e.pair.Stuck()
+}
 
 // receive takes a message that does not speak against the run.
 func (e *Edge) receive(from unit.NodeID, m wire.Message) {
@@ -164,6 +188,7 @@ func (e *Edge) receive(from unit.NodeID, m wire.Message) {
 		e.quota.Receive(from, m)
 	}
 	e.frames.Shipper.Receive(e.clock.Mono(), from, m)
+	e.hearPair(from, m)
 }
 
 func (e *Edge) saved(frames int) {
@@ -174,7 +199,15 @@ func (e *Edge) saved(frames int) {
 // flush does what is due, starts the next write, and returns when to call it again.
 func (e *Edge) flush() unit.Mono {
 	now := e.clock.Mono()
+	pairAt := e.reviewPair(now)
+	wake := e.work(now)
+	e.choresAt = min(e.choresAt, pairAt)
+	return min(pairAt, wake, e.pair.Send(now))
+}
+
+func (e *Edge) work(now unit.Mono) unit.Mono {
 	if e.log.Sealed() {
+		e.offerSlack()
 		return min(e.frames.FeedBackups(now), e.quota.FlushOffers(now))
 	}
 	if !e.isRegistered() && e.log.Synced() >= e.startRecord && !e.quota.AwaitsHome() {
@@ -195,7 +228,7 @@ func (e *Edge) flush() unit.Mono {
 
 // followRequests does what any request, or the sync of its frame, may call for before the next frame.
 func (e *Edge) followRequests(now unit.Mono) unit.Mono {
-	return min(e.desk.Attend(now), e.quota.Review(now), e.quota.Flush(now))
+	return min(e.desk.Attend(now), e.quota.Review(now), e.flushAccounts(now))
 }
 
 func (e *Edge) commit(now unit.Mono) unit.Mono {
@@ -204,18 +237,29 @@ func (e *Edge) commit(now unit.Mono) unit.Mono {
 
 // settled reports whether requests and syncs can give work to nothing but followRequests and commit.
 func (e *Edge) settled() bool {
-	return e.isRegistered() && e.serves() && e.adoption == nil && !e.state.Breaks.InDoubt && e.desk.Settled() && e.frames.Shipper.Settled()
+	return e.isRegistered() && e.serves() && e.adoption == nil && !e.state.Breaks.InDoubt && e.desk.Settled() && e.frames.Shipper.Settled() && e.pair.Settled()
 }
 
 // close stops the answering of requests, and begins to end the run.
 func (e *Edge) close(by unit.Mono) {
 	if !e.frames.IsClosing() {
+		if e.pair.Paired() {
+			e.dismissal = &handedOver
+		}
 		e.desk.DismissWaiting()
+	}
+	if e.dismissal == &handedOver { // The next run will feed the backups.
+		by = 0
 	}
 	e.frames.BeginClose(by)
 }
 
+// offerSlack does so once, unless the standby is to take the slack over.
 func (e *Edge) offerSlack() {
+	if e.offered || e.log.Mirrored() {
+		return
+	}
+	e.offered = true
 	from, until := e.clock.Earliest(), e.clock.Now()
 	e.records.Each(func(_ book.Key, _ []byte, entry book.Entry) {
 		began, expires := entry.Term()
@@ -229,7 +273,7 @@ func (e *Edge) offerSlack() {
 
 // abandon ends the run at once, with one answer to all that waits. What it has not yet written is lost.
 func (e *Edge) abandon(answer *call.Answer) {
-	e.markRun(false)
+	e.forbidResuming()
 	e.dismissal = answer
 	e.desk.DismissWaiting()
 	e.log.Abandon(answer)

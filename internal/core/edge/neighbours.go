@@ -12,7 +12,8 @@ import (
 
 // Judged reports whether the disk has all that the edge makes of its disk.Origin.
 func (r *Runner) Judged() bool {
-	return r.starting != nil && r.starting.AwaitsBinding() || r.edge != nil && r.edge.log.Synced() >= r.edge.startRecord
+	return r.starting != nil && r.starting.AwaitsBinding() || r.standby != nil && r.standby.Wrote() ||
+		r.edge != nil && r.edge.log.Synced() >= r.edge.startRecord
 }
 
 // Bound takes the news that later starts will find nothing against the disk.
@@ -49,7 +50,7 @@ type News struct {
 
 // News is valid until the edge is next called.
 func (r *Runner) News() News {
-	news := News{InDoubt: r.edge == nil || r.judging != nil || r.state.Breaks.InDoubt, Witnessed: r.state.Witnessed, WentBack: r.wentBack}
+	news := News{InDoubt: r.edge == nil && !r.follows() || r.judging != nil || r.state.Breaks.InDoubt, Witnessed: r.state.Witnessed, WentBack: r.wentBack}
 	if r.wentBack = ""; r.edge != nil {
 		news.BrokeAt = r.state.Breaks.Gaps.Last().To
 	}
@@ -61,10 +62,13 @@ func (r *Runner) Witnessed(g wire.Group) wire.Witness { return r.state.Witnessed
 
 // SpaceWanted is how many bytes of the disk the log needs to have ready, beyond those that it has written.
 func (r *Runner) SpaceWanted() int {
-	if r.edge == nil {
-		return 0
+	switch {
+	case r.edge != nil:
+		return r.edge.frames.SpaceWanted()
+	case r.standby != nil:
+		return r.standby.Log().SpaceWanted()
 	}
-	return r.edge.frames.SpaceWanted()
+	return 0
 }
 
 // AnswersWait reports whether any answer waits for the disk.

@@ -56,6 +56,7 @@ func (e *Edge) switchTo(a *quota.Adoption, use *usage.Table) {
 		e.records.SaveState()
 	}
 	e.frames.SetPlan(e.plan)
+	e.pair.SetPlan(e.plan)
 	e.quota.SwitchTo(a, use)
 	e.quota.MarkDown(e.records.Links)
 }

@@ -54,7 +54,7 @@ func (r *Ready) Remember(key disk.LogID, value []byte) {
 
 // Write implements env.Env.
 func (r *Ready) Write(_ disk.LogID, f disk.Frame) {
-	f.Twice = r.twice
+	f.Twice = f.Twice || r.twice
 	r.frames, r.written = append(r.frames, frame{f, r.proves}), r.written+1
 }
 
@@ -93,6 +93,9 @@ func (r *Runner) Deliver() {
 	}
 	for _, m := range ready.marks {
 		r.trail.Remember(m.key, m.value)
+		if m.key.Kind == disk.Refusal {
+			r.keepRefusal(m)
+		}
 	}
 	for _, f := range ready.frames {
 		if f.proves {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"headroom/internal/core/call"
@@ -13,6 +14,7 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/edge/admit"
 	"headroom/internal/core/edge/durable"
+	"headroom/internal/core/edge/pair"
 	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/edge/record"
 	"headroom/internal/core/edge/start"
@@ -45,14 +47,15 @@ type Config struct {
 
 // site is what lasts as long as the process, through any number of starts.
 type site struct {
-	self  unit.NodeID
-	env   *Ready
-	rand  *rand.Rand
-	clock *clock.Clock
-	pacer *work.Pacer
-	shelf *shelf.Shelf
+	self    unit.NodeID // This is the edge,
+	machine unit.NodeID // and this the node: the same, or its standby.
+	env     *Ready
+	rand    *rand.Rand
+	clock   *clock.Clock
+	pacer   *work.Pacer
+	shelf   *shelf.Shelf
 
-	started     unit.Mono // The process began then, or gave up its last run.
+	started     unit.Mono // The process began then, or gave up its last run, or took over from the other machine.
 	features    plan.Features
 	memory      store.Memory
 	diskSpace   func() disk.Space
@@ -90,6 +93,9 @@ type Runner struct {
 	job      work.Job       // It replays the log for the next start, or opens the run that the start has decided on.
 	opensBy  *plan.Plan     // The run that is being opened has this plan.
 
+	standby *pair.Standby // An edge with two machines has one beside any start, and in place of one while the other leads.
+	half    half
+
 	state   *record.State // It is that of the latest log.
 	readAt  unit.Mono     // The log is to be read then. It is Never unless that is wanted.
 	reading bool
@@ -100,7 +106,7 @@ type Runner struct {
 // The function then begins the first start.
 func Replay(c Config, logs map[disk.LogID]disk.Contents) (reached unit.Time, begin func(*clock.Clock) *Runner, _ error) {
 	r := &Runner{
-		site: &site{self: c.Self, env: &Ready{notes: c.Trail}, rand: c.Rand, pacer: c.Pacer, shelf: c.Shelf, features: c.Features, memory: store.Memory{Limit: c.Memory}, diskSpace: c.Space, planStalled: c.PlanStalled},
+		site: &site{self: c.Plan.EdgeOf(c.Self), machine: c.Self, env: &Ready{notes: c.Trail}, rand: c.Rand, pacer: c.Pacer, shelf: c.Shelf, features: c.Features, memory: store.Memory{Limit: c.Memory}, diskSpace: c.Space, planStalled: c.PlanStalled},
 		plan: c.Plan, trail: c.Trail, boot: c.Boot, state: new(record.State), readAt: unit.Never,
 	}
 	r.env.twice = start.Distrust(r.plan, r.self) == ""
@@ -132,7 +138,13 @@ func Replay(c Config, logs map[disk.LogID]disk.Contents) (reached unit.Time, beg
 
 // takeTime has the clock count on from the end of the disk's log.
 func (r *Runner) takeTime(own *durable.Replayed, marked bool) {
-	if !r.disk.Stayed() {
+	ownRun := r.disk.Last.Resumable && r.disk.Last.Mark.Run == own.State.Lineage.Head().Run
+	maybeOthers := !own.State.Holders.Only(r.self, r.machine) // The edge's other machine may have written it, by its own clocks.
+	if maybeOthers {
+		marked = marked && ownRun
+		r.clock.NotBefore(own.Watermark)
+	}
+	if !r.disk.Stayed() || maybeOthers {
 		own.State.Sightings = clock.Elsewhere(own.State.Sightings)
 	}
 	r.clock.TakeLog(own.TimeAccount(), marked)
@@ -166,8 +178,15 @@ func (r *Runner) begin(own *durable.Replayed) {
 		own.State.Witnessed.Take(w)
 	}
 	r.disk.Refuted, r.disk.InPlace, r.disk.Marked = own.Refuted, own.InPlace, own.Marked
-	r.state, r.starting = own.State, start.New(start.Config{
-		Self: r.self, Plan: r.plan, Env: r.env, Clock: r.clock, SilentSince: r.started, Pacer: r.pacer, Rand: r.rand, Disk: r.disk, Own: own, Empty: r.pacedLog,
+	r.state = own.State
+	r.standBy(own)
+	r.beginStart(own, r.disk)
+}
+
+func (r *Runner) beginStart(own *durable.Replayed, d start.Disk) {
+	r.starting = start.New(start.Config{
+		Self: r.self, Run: r.nextRun(), Machine: r.machine, Partner: r.partner(),
+		Plan: r.plan, Env: r.env, Clock: r.clock, SilentSince: r.started, Pacer: r.pacer, Rand: r.rand, Disk: d, Own: own, Empty: r.pacedLog,
 		Write: func(f disk.Frame) {
 			if f.Trim {
 				r.env.proves = true
@@ -189,6 +208,9 @@ func (r *Runner) follow() {
 	if !ok {
 		return
 	}
+	if r.standby != nil {
+		r.started = r.clock.Mono()
+	}
 	e, opening := openEdge(r.site, r.plan, out)
 	r.opensBy, r.disk.Overruled = r.plan, false
 	r.job = work.InOrder(opening, func() bool {
@@ -197,6 +219,7 @@ func (r *Runner) follow() {
 			r.judging = r.starting
 		}
 		r.starting, r.opensBy, r.state, r.edge = nil, nil, out.Log.State, e
+		r.endShift()
 		e.records.Fit(r.memory)
 		if e.begin(out, r.boot); e.plan != r.plan {
 			e.setPlan(r.plan)
@@ -226,7 +249,7 @@ func (r *Runner) drop(answer *call.Answer) {
 		r.started = r.clock.Mono()
 		r.disk.Last = start.Run{Mark: cmp.Or(e.registered, r.disk.Last.Mark)}
 	}
-	r.starting, r.judging, r.edge, r.job, r.opensBy, r.readAt = nil, nil, nil, nil, nil, unit.Never
+	r.starting, r.judging, r.standby, r.edge, r.job, r.opensBy, r.readAt = nil, nil, nil, nil, nil, nil, unit.Never
 }
 
 var startingAgain = call.Answer{Outcome: call.Unavailable, Cause: "the edge is starting again; the request may yet take effect, so repeat it"}
@@ -284,16 +307,20 @@ func (r *Runner) replaying(frames []disk.Frame) work.Job {
 // Receive takes a message from a steward or a backup.
 func (r *Runner) Receive(from unit.NodeID, m wire.Message) {
 	switch e := r.edge; {
+	case r.showsTwin(m):
+		r.endForGood()
 	case r.starting != nil:
 		r.starting.Receive(from, m)
 		if r.starting.Superseded() {
-			r.standDown()
+			r.standDown(m)
 		}
 	case e == nil:
+	case r.showsTakeover(m):
+		r.makeWay()
 	case r.judging != nil:
 		r.hearAlone(from, m)
 	case !e.frames.IsClosing() && start.Supersedes(m, e.run()):
-		r.standDown()
+		r.standDown(m)
 	case !e.state.Lineage.Lacks(start.Testimony(m)):
 		e.receive(from, m)
 	case !e.frames.IsClosing(): // Otherwise the same witness will judge the next start.
@@ -307,12 +334,15 @@ func (r *Runner) Saved(frames int) {
 	r.env.saved += frames
 	if r.edge != nil {
 		r.edge.saved(frames)
+	} else if r.standby != nil {
+		r.standby.Saved(frames)
 	}
 }
 
 // Flush does what is due, and returns when to call it again.
 func (r *Runner) Flush() unit.Mono {
 	wake := unit.Never
+	r.followLeader()
 	switch r.runJob(); {
 	case r.job != nil: // The pacer wakes the node.
 	case r.starting != nil:
@@ -334,17 +364,25 @@ func (r *Runner) Flush() unit.Mono {
 	if r.edge != nil {
 		wake = r.edge.flush()
 	}
-	return min(wake, judgeAt)
+	return min(wake, judgeAt, r.flushHalf())
 }
 
 // Settled reports whether FlushRoutine may stand for Flush, if only requests and syncs have come since that, and the time that it returned has not.
-func (r *Runner) Settled() bool { return r.edge != nil && r.edge.settled() }
+func (r *Runner) Settled() bool {
+	if r.edge == nil {
+		return r.follows() && r.standby.Paired()
+	}
+	return r.edge.settled()
+}
 
 // FlushRoutine does what requests and syncs call for, and returns when to flush again.
 func (r *Runner) FlushRoutine() unit.Mono {
 	e, now := r.edge, r.clock.Mono()
+	if e == nil {
+		return r.Flush()
+	}
 	r.keepCount()
-	return min(e.followRequests(now), e.commit(now))
+	return min(e.followRequests(now), e.commit(now), e.pair.Send(now))
 }
 
 // keepCount has the log follow the clock. It comes before each frame.
@@ -353,7 +391,7 @@ func (r *Runner) keepCount() {
 		e.records.KeepCount(e.plan)
 		r.timeSaved = e.records.NoticeLeap()
 	} else {
-		r.timeSaved = r.clock.Count().Leaps().End() <= r.state.Leaps.End()
+		r.timeSaved = r.standby != nil && r.standby.Followed() || r.clock.Count().Leaps().End() <= r.state.Leaps.End()
 	}
 }
 
@@ -374,8 +412,12 @@ func homeIn(p *plan.Plan, edge unit.NodeID) (_ wire.Group, ok bool) {
 func (r *Runner) SetPlan(p *plan.Plan) {
 	old, hadHome := homeIn(r.plan, r.self)
 	home, hasHome := homeIn(p, r.self)
+	newPartner := !slices.Equal(r.plan.Halves(r.self), p.Halves(r.self))
 	r.plan, r.env.twice = p, start.Distrust(p, r.self) == ""
 	switch {
+	case r.starting == nil && r.edge == nil && r.standby == nil:
+	case newPartner && (r.edge == nil || r.judging != nil):
+		r.restart()
 	case r.starting == nil && r.edge == nil:
 	case !r.RunEnded() && (hadHome != hasHome || old.Steward != home.Steward || old != home && (r.edge == nil || !r.edge.isRegistered())):
 		r.restart()

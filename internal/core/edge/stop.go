@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
 )
 
 // This file ends the process, cleanly or because a later start has taken over.
@@ -20,7 +21,17 @@ var ErrSuperseded = errors.New("a later start of this edge, on another disk or m
 
 var superseded = call.Answer{Outcome: call.Unavailable, Cause: "another machine has taken over this edge"}
 
-func (r *Runner) standDown() {
+// standDown is for a start or a run that has heard of a later one. That ends the folder for good, unless it is on the edge's other machine.
+func (r *Runner) standDown(news wire.Message) {
+	_, paired := r.plan.Partner(r.machine)
+	if m, ok := news.(*wire.Register); paired || ok && !m.NewestOn.Has(r.self, r.machine) {
+		r.makeWay()
+	} else {
+		r.endForGood()
+	}
+}
+
+func (r *Runner) endForGood() {
 	r.env.Note("this run has been superseded, and stops for good")
 	r.drop(&superseded)
 	r.ended = view.Superseded
@@ -34,6 +45,7 @@ func (r *Runner) Close(by unit.Mono) {
 	if r.judging = nil; r.edge != nil {
 		r.edge.close(by)
 	} else {
+		r.half.relieved = r.half.relieved || r.standby != nil && r.standby.Led()
 		r.drop(nil)
 	}
 	r.ended = cmp.Or(r.ended, view.Closed)
@@ -53,7 +65,7 @@ func (r *Runner) Closed() bool {
 // Unbacked returns ErrUnbacked if the process is stopping, and a new folder could not take over from it.
 func (r *Runner) Unbacked() error {
 	_, hasHome := r.plan.Home(r.self)
-	backed := r.edge != nil && r.edge.frames.Secured()
+	backed := r.edge != nil && r.edge.frames.Secured() || r.half.relieved
 	if r.ended != view.Closed || backed || !hasHome || len(r.state.Lineage) == 0 {
 		return nil
 	}

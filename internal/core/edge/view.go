@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"fmt"
 
 	"headroom/internal/core/call"
@@ -12,6 +13,9 @@ import (
 
 // undecided answers a request that no run can decide. A Reserve is rejected, so that its caller need not wait for the start.
 func (r *Runner) undecided(request *call.Request) *call.Answer {
+	if _, paired := r.plan.Partner(r.machine); paired { // The other machine may know the id.
+		return &call.Answer{Outcome: call.NotLeader, Cause: "this machine does not lead its edge now: it is waiting for " + cmp.Or(r.progress().Waiting, "the other machine to take over")}
+	}
 	switch r.ended {
 	case view.Closed:
 		return &call.Answer{Outcome: call.Unavailable, Cause: "the edge is shutting down"}
@@ -32,6 +36,9 @@ func (r *Runner) progress() view.Edge {
 		r.edge.describeRun(&v)
 	case r.starting != nil:
 		r.starting.Describe(&v)
+	case r.standby != nil:
+		v.Stage, v.Obstacle, v.Waiting = view.StandingBy, view.Follows, "the edge's other machine to stop leading"
+		v.Saved = r.standby.End()
 	default:
 		v.Stage, v.Obstacle, v.Waiting = view.Judging, view.AwaitsDisk, "its disk to give its log"
 	}
@@ -42,7 +49,8 @@ func (r *Runner) progress() view.Edge {
 // View describes the edge.
 func (r *Runner) View() view.Edge {
 	v, p := r.progress(), r.plan
-	v.Node, v.Clock, v.DiskStalled, v.PlanUnsure = r.self, r.clock.View(), r.Stalled(), !r.clock.Trusted() || r.heardPlan.After(p.Rank())
+	v.Pair, v.Awaited = r.describePair(), append(v.Awaited, r.awaitedPartner()...)
+	v.Node, v.Clock, v.DiskStalled, v.PlanUnsure = r.machine, r.clock.View(), r.Stalled(), !r.clock.Trusted() || r.heardPlan.After(p.Rank())
 	if r.edge != nil {
 		p = r.edge.plan
 		r.edge.describeHoldings(&v)
@@ -55,12 +63,16 @@ func (r *Runner) View() view.Edge {
 func (e *Edge) describeRun(v *view.Edge) {
 	head := e.state.Lineage.Head()
 	v.Run, v.Verdict, v.Start, v.From, v.Written, v.Saved = head.Number, e.verdict.Kind, e.verdict.Why, e.from, head, e.frames.End()
-	v.InDoubt = e.state.Breaks.InDoubt
+	v.InDoubt, v.Resequenced = e.state.Breaks.InDoubt, e.resequenced
 	switch steward := e.quota.Awaited(); {
+	case e.frames.IsClosing():
+		v.Stage, v.Obstacle, v.Waiting = view.Closed, view.Ended, "the other machine to take over"
 	case !e.isRegistered() && steward == "":
 		v.Stage, v.Obstacle, v.Waiting = view.Judged, view.AwaitsDisk, "its disk to save"
 	case !e.isRegistered():
 		v.Stage, v.Obstacle, v.Waiting = view.Judged, view.AwaitsHome, fmt.Sprintf("steward %s, its home, to check it in", steward)
+	case e.pair.Overdue():
+		v.Stage, v.Obstacle, v.Waiting = view.Judged, view.AwaitsPartner, "its other machine, or its home's leave to go on without that"
 	case steward != "":
 		v.Stage, v.Obstacle, v.Waiting = view.CheckingIn, view.AwaitsSteward, fmt.Sprintf("steward %s to check it in", steward)
 	case v.InDoubt:
@@ -106,6 +118,7 @@ func (e *Edge) Condition() *view.Condition {
 		c.Stranded, c.StrandedRate = e.desk.Router.Stranded, e.desk.Router.StrandedRate()
 		c.Overdue = e.desk.Overdue()
 	}
+	c.Unpaired, c.OnStandby = e.plan.WantsPair(e.self) && !e.pair.Paired(), e.machine != e.self
 	c.BackupsUnsaving, c.BackupsBehind = e.frames.Shipper.Lagging(e.clock.Mono())
 	return c
 }

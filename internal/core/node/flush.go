@@ -29,16 +29,21 @@ type input uint8
 
 const (
 	request input = 1 << iota
-	ownSync
-	copied // A copy has come, or has been synced.
+	ownSync       // A frame of the edge's log has been synced, here or at the standby, or has come from the leader.
+	copied        // A copy has come, or has been synced.
 	unusual
 
 	forEdge = request | ownSync
 )
 
 func kindOfMessage(m wire.Message) input {
-	if ship, ok := m.(*wire.Ship); ok && len(ship.Commits) == 0 && !ship.Gap {
-		return copied
+	switch m := m.(type) {
+	case *wire.Ship:
+		if len(m.Commits) == 0 && !m.Gap {
+			return copied
+		}
+	case *wire.Mirror, *wire.Mirrored:
+		return ownSync
 	}
 	return unusual
 }
@@ -80,7 +85,7 @@ func (n *Node) Stir() { n.rest.note(unusual) }
 func (n *Node) Resting() bool {
 	r, now := &n.rest, n.clock.Mono()
 	lasts := r.settled && now < r.wake() && now.Sub(r.since) < usualRest && r.requests < restRequests
-	return lasts && r.pending&unusual == 0 && n.clock.Trusted() && (r.pending&forEdge == 0 || n.edge.Settled())
+	return lasts && r.pending&unusual == 0 && n.clock.Trusted() && (r.pending&forEdge == 0 || n.edge != nil && n.edge.Settled())
 }
 
 // Flush emits writes and messages, and returns when to wake the node if nothing happens.
@@ -122,7 +127,7 @@ func (n *Node) flushAll() {
 	if !n.announced {
 		n.announce()
 	}
-	wake = min(wake, n.clock.Poll(n.ping), n.remind(), n.fetchPlan(), n.keepWarm(), n.showAlive(), n.weighNews(), n.watchReach())
+	wake = min(wake, n.clock.Poll(n.ping), n.remind(), n.fetchPlan(), n.keepWarm(), n.sightPartner(), n.showAlive(), n.weighNews(), n.watchReach())
 	r.copiesAt = n.keeper.Flush(now)
 	wake = min(wake, n.shelf.Flush())
 	n.host.WeighDuty(n.stopping, n.Stalled())

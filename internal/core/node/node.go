@@ -67,6 +67,7 @@ type Node struct {
 	keeper     *backup.Keeper
 	shelf      *shelf.Shelf
 	post       *bundler
+	halves     *halves
 	plans      *planlog.Log
 	rest       rest
 	reach      reach
@@ -109,9 +110,10 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 		}
 	}
 	post := newBundler(e, c.Self, p)
-	marks := trail.New(post, c.Boot.Marks, logs)
+	halves := &halves{bundler: post, speakers: map[unit.NodeID]unit.NodeID{}}
+	marks := trail.New(halves, c.Boot.Marks, logs)
 	marks.Believe(planlog.ID, true)
-	n := &Node{self: c.Self, env: marks, post: post, features: c.Features, marked: !c.NoBootMark && !c.Boot.Contested, unbound: c.Disk.Origin != disk.Own, plans: plans, memory: c.Memory}
+	n := &Node{self: c.Self, env: marks, post: post, halves: halves, features: c.Features, marked: !c.NoBootMark && !c.Boot.Contested, unbound: c.Disk.Origin != disk.Own, plans: plans, memory: c.Memory}
 	n.twins.heard, n.disputes = map[unit.NodeID]wire.Alive{}, map[disputer]dispute{}
 	n.spreading.behind = map[unit.NodeID]straggler{}
 	hosted := slices.ContainsFunc(slices.Collect(maps.Keys(logs)), func(id disk.LogID) bool { return id.Kind == disk.Replica })
@@ -121,7 +123,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	n.plan, post.plan, c.Plan = p, p, nil // The closures below would keep the folder's plan in memory.
 	n.defunct = p.Nodes[c.Self].State == plan.Retired
 	n.shelf = shelf.Open(shelf.Config{
-		Self: c.Self, Plan: p, Env: marks, Space: c.Space, LogWants: n.logWants, Key: n.logKey,
+		Self: p.EdgeOf(c.Self), Machine: c.Self, Plan: p, Env: marks, Space: c.Space, LogWants: n.logWants, Key: n.logKey,
 		HasCopy: func(owner unit.NodeID) bool { return n.keeper.HasCopy(owner) },
 	}, logs, now.Mono)
 	if n.keeper, err = backup.NewKeeper(c.Self, p, marks, logs); err != nil {
@@ -168,6 +170,7 @@ func (n *Node) Take(t call.Ticket, r *call.Request) (kept bool) {
 // Receive takes a message from another node, or from this one.
 func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 	n.rest.note(kindOfMessage(m))
+	edge := n.halves.hear(from, m)
 	switch m := n.heed(from, m).(type) {
 	case nil:
 	case *wire.Hello:
@@ -180,6 +183,12 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		n.forSteward(from, m.Group, m)
 	case *wire.ListBackups:
 		n.forSteward(from, m.Group, m)
+	case *wire.Pair:
+		n.forSteward(from, m.Group, m)
+	case *wire.Paired:
+		n.fromLeader(from, m.Group, m.Term, m)
+	case *wire.Mirror, *wire.Mirrored:
+		n.fromPartner(from, m)
 	case *wire.FounderBid:
 		n.hearBid(from, m)
 	case *wire.FounderChosen:
@@ -212,28 +221,31 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 			if n.edge != nil {
 				n.edge.Retry(from)
 			}
-			n.shelf.Retry(from)
+			n.shelf.Retry(edge)
 		}
 		n.comparePlans(from, m.Plan)
 	case *wire.Pong:
 		n.hearTime(from, m)
-		if nodes := n.Plan().Nodes; int(from) < len(nodes) && nodes[from].StewardMachine {
+		if nodes := n.Plan().Nodes; int(from) < len(nodes) && nodes[from].StewardMachine || n.isPartner(from) {
 			n.clock.HearStopwatch(m)
 		}
 		n.reach.answered(from)
 		n.comparePlans(from, m.Plan)
 		n.plans.Tidy()
 	case *wire.Inventory, *wire.Catalogue, *wire.AskPiece, *wire.Piece:
-		n.shelf.Receive(from, m)
+		n.shelf.Receive(edge, m)
 	case *wire.HungUp:
 		n.host.HungUp(from)
+		n.fromPartner(from, m)
 	case *wire.NewPlan:
 		n.hearPlan(m)
 	case *wire.Ship:
-		n.hearCommits(from, m)
-		n.keeper.Receive(n.clock.Mono(), from, m)
+		n.hearCommits(edge, m)
+		n.keeper.Receive(n.clock.Mono(), edge, m)
 	case *wire.Seal, *wire.Fetch, *wire.Discard:
-		n.keeper.Receive(n.clock.Mono(), from, m)
+		if !n.mayBeStandby(from) {
+			n.keeper.Receive(n.clock.Mono(), edge, m)
+		}
 	default:
 		if m.Class() == wire.ClassRaft {
 			n.host.Receive(from, m)
@@ -289,7 +301,7 @@ func (n *Node) StepCost() work.Cost { return n.pacer.Step() }
 func (n *Node) announce() {
 	n.announced = true
 	for id, other := range n.Plan().Nodes {
-		if slices.Contains(other.Peers, n.self) || slices.Contains(other.Backups, n.self) {
+		if slices.Contains(other.Peers, n.self) || slices.Contains(other.Backups, n.self) || n.isPartner(unit.NodeID(id)) {
 			n.ping(unit.NodeID(id), &wire.Ping{Started: true})
 		}
 	}

@@ -208,7 +208,7 @@ func (n *Node) follow(p *plan.Plan) {
 // Whoever confirms the time is also believed that the plan is current, so each must have the authority for that.
 func (n *Node) setClockPeers(p *plan.Plan) {
 	members := p.Stewards[plan.Arbiter].Likely()
-	if home, has := p.Home(n.self); has {
+	if home, has := p.Home(p.EdgeOf(n.self)); has {
 		members = slices.Concat(p.Stewards[home].Likely(), p.Stewards[home].Founders, members)
 	}
 	n.clock.SetPeers(p.Nodes[n.self].Peers)

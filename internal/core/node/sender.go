@@ -20,9 +20,11 @@ func (n *Node) heed(from unit.NodeID, m wire.Message) wire.Message {
 	switch m := m.(type) {
 	case *wire.Ping, *wire.Pong, *wire.HungUp, *wire.Bundle: // A bundle's parts come here in turn.
 		allowed = true
-	case *wire.Hello, *wire.CheckIn, *wire.TakeNumber, *wire.ListBackups: // These are about the sender's own account.
+	case *wire.Hello, *wire.CheckIn, *wire.TakeNumber, *wire.ListBackups, *wire.Pair: // These are about the sender's own account.
 		allowed = true
 	case *wire.Ship, *wire.Seal, *wire.Fetch, *wire.Discard: // These are about its own log.
+		allowed = true
+	case *wire.Mirror, *wire.Mirrored: // These count only between the two machines of one edge.
 		allowed = true
 	case *wire.Receipt, *wire.Sealed, *wire.Chunk, *wire.FormerCopy: // These are about the receiver's log, and carry its own tags.
 		if n.edge != nil {
@@ -41,7 +43,7 @@ func (n *Node) heed(from unit.NodeID, m wire.Message) wire.Message {
 	case *wire.NewPlan:
 		allowed = n.believesOffer(from, m)
 	case *wire.Report:
-		return n.heedReport(from, m)
+		return n.heedReport(p.EdgeOf(from), m)
 	}
 	if !allowed {
 		return nil

@@ -27,7 +27,7 @@ func TestEveryKindOfMessageIsEitherAnEdgesOrAStewards(t *testing.T) {
 	n := &Node{plan: &plan.Plan{MachinesOnly: true, Nodes: []plan.Node{{StewardMachine: true}, {}}}}
 	for _, body := range wire.Bodies() {
 		switch m := body.(type) {
-		case *wire.Standing, *wire.Statement, *wire.Register, *wire.BackupsListed, *wire.FounderBid, *wire.FounderChosen, *wire.Alive:
+		case *wire.Standing, *wire.Statement, *wire.Register, *wire.BackupsListed, *wire.Paired, *wire.FounderBid, *wire.FounderChosen, *wire.Alive:
 		case *wire.Raft, *wire.RaftProbe, *wire.RaftProbeReply, *wire.RaftMembers, *wire.RaftSuperseded, *wire.RaftUnfounded, *wire.RaftInvite, *wire.RaftOffer:
 		case *wire.Receipt, *wire.Sealed, *wire.Chunk, *wire.FormerCopy: // The edge judges these.
 		case *wire.Unreached: // An empty one names another node.

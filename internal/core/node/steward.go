@@ -39,6 +39,9 @@ func (n *Node) fromLeader(from unit.NodeID, name wire.Group, term unit.Term, m w
 		if listed, ok := m.(*wire.BackupsListed); ok && listed.Commit != (wire.Commit{}) {
 			n.host.Witness(listed.Commit) // A home that forgot the list would have a start pass over a copy.
 		}
+		if paired, ok := m.(*wire.Paired); ok {
+			n.host.Witness(paired.Commit) // One that forgot this would let a machine continue that has been left behind.
+		}
 		n.toEdge(from, m)
 	}
 }
@@ -88,7 +91,7 @@ func (n *Node) keepWarm() unit.Mono {
 	if n.Plan().HasStewardMachines() {
 		const sighted = 2
 		machines := n.nextLeaders()
-		if home, has := n.Plan().Home(n.self); has && !n.Plan().Nodes[n.self].StewardMachine && n.Plan().Allows(plan.GrowthFeatures) {
+		if home, has := n.Plan().Home(n.Plan().EdgeOf(n.self)); has && !n.Plan().Nodes[n.self].StewardMachine && n.Plan().Allows(plan.GrowthFeatures) {
 			first := n.Plan().Stewards[home].Likely()[0]
 			machines = slices.DeleteFunc(slices.Clone(machines), func(id unit.NodeID) bool { return id == first })
 			machines = slices.Insert(machines, 0, first)

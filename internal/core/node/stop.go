@@ -34,6 +34,9 @@ var (
 func (n *Node) Stop() {
 	if !n.stopping {
 		n.stopping, n.stopAt = true, n.clock.Mono().Add(handOverPatience)
+		if n.edge != nil {
+			n.edge.Leave(n.leavesOpen)
+		}
 		n.host.Leave()
 		n.keeper.Leave()
 		n.shelf.Leave()
@@ -42,8 +45,9 @@ func (n *Node) Stop() {
 
 // LeaveLogOpen comes before Stop, if the node is about to start again on this machine. To that start the stop is a crash, so
 // it needs no other node. Without a boot mark it would be a break, and an older release may follow before feature version 8.
+// A leader that can hand over does so instead.
 func (n *Node) LeaveLogOpen() {
-	n.leavesOpen = n.edge != nil && !n.stopping && n.marked && n.Plan().Allows(plan.GrowthFeatures)
+	n.leavesOpen = n.edge != nil && !n.stopping && n.marked && n.Plan().Allows(plan.GrowthFeatures) && !n.edge.CanHandOver()
 }
 
 // LeavesLogOpen reports whether LeaveLogOpen has taken effect.
@@ -55,7 +59,7 @@ func (n *Node) StopAlone() { n.stopping, n.stopAt, n.alone = true, 0, true }
 
 // Stopped reports whether a clean stop has nothing more to wait for.
 func (n *Node) Stopped() bool {
-	if n.edge == nil || n.leavesOpen {
+	if n.edge == nil || n.leavesOpen || n.stopping && !n.closing { // A leader that hands over closes before its stewards have left.
 		return n.closing
 	}
 	return n.edge.Closed() || n.alone && n.edge.Sealed()
@@ -97,7 +101,7 @@ func (n *Node) stop() unit.Mono {
 	if !n.stopping {
 		return unit.Never
 	}
-	if n.clock.Mono() < n.stopAt && (!n.host.HandedOver() || !n.host.Spared() || n.keeper.Calling()) {
+	if n.clock.Mono() < n.stopAt && (!n.host.HandedOver() || !n.host.Spared() || n.keeper.Calling() || n.edge != nil && n.edge.Needed()) {
 		return n.stopAt
 	}
 	if until := n.stopAt.Add(rejoinPatience); n.clock.Mono() < until && !n.closing && !n.alone && (n.host.Replacing() || n.shelf.Lending()) {

@@ -35,7 +35,7 @@ func (h *Host) Witness(c wire.Commit) {
 }
 
 func (h *Host) passOn(c wire.Commit) {
-	for _, backup := range h.node(h.Self).Backups {
+	for _, backup := range h.node(h.plan.EdgeOf(h.Self)).Backups {
 		untold := slices.DeleteFunc(h.hearsay.untold[backup], func(old wire.Commit) bool { return old.Group == c.Group })
 		h.hearsay.untold[backup] = append(untold, c)
 	}

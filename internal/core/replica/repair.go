@@ -272,7 +272,9 @@ func (r *repairer) spareEdges() []unit.NodeID {
 	if !slices.ContainsFunc(r.g.roster.Voters, r.standsIn) {
 		return nil
 	}
-	return slices.DeleteFunc(h.plan.Unretired(), func(id unit.NodeID) bool { return h.mayHost(id) || h.node(id).State != plan.Active })
+	return slices.DeleteFunc(h.plan.Unretired(), func(id unit.NodeID) bool {
+		return h.mayHost(id) || h.node(id).State != plan.Active || h.node(id).IsStandby()
+	})
 }
 
 // improvements lists the nodes that would be better placed than one of the voters.

@@ -126,7 +126,7 @@ func (h *Host) informants() []unit.NodeID {
 	return sample
 }
 
-// edgesOf lists, in order, the nodes that may hold quota from a steward, or have it as their home.
+// edgesOf lists, in order, the nodes that may hold quota from a steward, or have it as their home, and their standbys.
 func edgesOf(p *plan.Plan, steward unit.StewardID) (edges []unit.NodeID) {
 	listed := make([]bool, len(p.Nodes))
 	for i := range p.Links {
@@ -138,9 +138,10 @@ func edgesOf(p *plan.Plan, steward unit.StewardID) (edges []unit.NodeID) {
 	}
 	for node, holds := range listed {
 		if home, has := p.Home(unit.NodeID(node)); (holds || has && home == steward) && p.Nodes[node].State != plan.Retired {
-			edges = append(edges, unit.NodeID(node))
+			edges = append(edges, p.Halves(unit.NodeID(node))...)
 		}
 	}
+	slices.Sort(edges)
 	return edges
 }
 

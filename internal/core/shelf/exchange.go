@@ -61,11 +61,27 @@ func (s *Shelf) SetPlan(p *plan.Plan) {
 	s.judgeOverflow()
 }
 
+// SetStandingBy says whether the node's edge may be running on its other machine.
+func (s *Shelf) SetStandingBy(standingBy bool) {
+	if standingBy != s.standingBy {
+		s.standingBy = standingBy
+		s.meet(s.rows[0])
+		s.judgeOverflow()
+	}
+}
+
+// isHalf reports whether a peer is the edge's other machine. That could forge the log itself, so its volumes need no proof.
+func (s *Shelf) isHalf(p *peer) bool { return s.c.Plan.EdgeOf(p.node) == s.c.Self }
+
 // partners lists the nodes with which this one deals about an edge's volumes.
 func (s *Shelf) partners(owner unit.NodeID) []unit.NodeID {
 	switch p := s.c.Plan; {
 	case owner == s.c.Self:
-		return p.Keepers(owner)
+		other := slices.DeleteFunc(p.Halves(owner), func(id unit.NodeID) bool { return id == cmp.Or(s.c.Machine, owner) })
+		if s.standingBy {
+			return other
+		}
+		return append(p.Keepers(owner), other...)
 	case int(owner) < len(p.Nodes) && !p.Retired(owner) && slices.Contains(p.Keepers(owner), s.c.Self):
 		return []unit.NodeID{owner}
 	}

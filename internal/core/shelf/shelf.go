@@ -35,10 +35,11 @@ const (
 
 // Config is what a shelf works with.
 type Config struct {
-	Self  unit.NodeID
-	Plan  *plan.Plan
-	Env   env.Env
-	Space func() disk.Space // It says what the edge's log has of the disk. Nil means no limit.
+	Self    unit.NodeID // A standby's shelf goes by its edge's id.
+	Machine unit.NodeID // This is the standby, or else zero.
+	Plan    *plan.Plan
+	Env     env.Env
+	Space   func() disk.Space // It says what the edge's log has of the disk. Nil means no limit.
 
 	LogWants func() int                   // It says how much of the unused space that log must have ready.
 	HasCopy  func(owner unit.NodeID) bool // It reports whether the node has a copy of an edge's log.
@@ -63,6 +64,7 @@ type Shelf struct {
 	tidyAt      unit.Mono
 	expectUntil unit.Mono // The edge waits this long to hear what its backups have.
 	parting     parting
+	standingBy  bool          // The node does not run its edge, and leaves the backups to the machine that does.
 	entrusted   *opened       // The disk has no room for this volume of the edge's.
 	keptFrom    func() uint64 // It is nil until the edge's log is open.
 }

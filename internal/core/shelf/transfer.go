@@ -69,7 +69,7 @@ func (p *peer) nextOffer(r *row) wire.Volume {
 
 // fetch asks a peer for the next piece if that is due, and returns when to call it again.
 func (s *Shelf) fetch(r *row, p *peer) unit.Mono {
-	if _, known := s.key(); !known && r.owner == s.c.Self {
+	if _, known := s.key(); !known && r.owner == s.c.Self && !s.isHalf(p) {
 		return unit.Never
 	}
 	for p.fetching == nil && len(p.offers) > 0 && !r.busy() {
@@ -119,7 +119,7 @@ func (s *Shelf) hearPiece(r *row, p *peer, m *wire.Piece) {
 	switch whole := sound(t.volume, t.data); {
 	case !whole && r.owner == s.c.Self:
 		s.askAfresh(r)
-	case whole && s.takes(r, t.volume) && !s.forged(r, t.volume, t.data):
+	case whole && s.takes(r, t.volume) && (s.isHalf(p) || !s.forged(r, t.volume, t.data)):
 		s.store(r, t.volume, t.data)
 		for _, other := range r.peers {
 			if other != p { // It may never have had this one, so its lack is no sign of a full disk.

@@ -1,6 +1,10 @@
 package wire
 
-import "headroom/internal/core/unit"
+import (
+	"cmp"
+
+	"headroom/internal/core/unit"
+)
 
 // This file has what the two machines of an edge with a standby say to each other, and to their home.
 
@@ -29,6 +33,14 @@ func (h Halves) Has(edge, machine unit.NodeID) bool {
 		return !h.NotOwn
 	}
 	return h.Standby == machine
+}
+
+// Only reports whether the set has that machine and no other.
+func (h Halves) Only(edge, machine unit.NodeID) bool { return h == HalvesOf(edge, machine) }
+
+// And returns the machines of either set. Of two standbys it keeps the other set's, since an edge has one at a time.
+func (h Halves) And(other Halves) Halves {
+	return Halves{NotOwn: h.NotOwn && other.NotOwn, Standby: cmp.Or(other.Standby, h.Standby)}
 }
 
 // HasOther reports whether it has any but that one.
@@ -94,6 +106,7 @@ type Mirror struct {
 
 	Refusals []Refusal `pb:"9" since:"8"`
 	SentAt   unit.Mono `pb:"10" since:"8"`
+	Twice    bool      `pb:"11" since:"8"` // The log says that its disk is trusted, so the parts are written as disk.Frame.Twice asks.
 }
 
 // Refusal is one of a ring of entries in a leader's boot mark, each for a renewal that had to give way. The standby keeps them in its own.

@@ -165,8 +165,9 @@ func (d *Desk) note(r *call.Request, a *call.Answer) *call.Answer {
 
 func (d *Desk) send(t call.Ticket, r *call.Request, a *call.Answer) {
 	switch {
-	case a.Outcome == call.Invalid, a.Outcome == call.Overloaded, a.Outcome == call.Unavailable,
-		a.Outcome == call.Rejected && r.Op == call.Reserve: // These claim nothing about any reservation.
+	case a.Outcome == call.Invalid, a.Outcome == call.Overloaded, a.Outcome == call.Unavailable: // These claim nothing about any reservation.
+		d.Env.Answer(t, a)
+	case a.Outcome == call.Rejected && r.Op == call.Reserve && !d.Log.Mirrored(): // Nor does this, unless a standby may have admitted the id.
 		d.Env.Answer(t, a)
 	default:
 		if a != &d.reply {

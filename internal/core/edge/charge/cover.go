@@ -26,7 +26,7 @@ func (b *Books) TrackCover() work.Job {
 			}
 		}),
 		func() bool { b.Quota.ExcuseAll(); return true },
-		b.History.Granted(b.State.Lineage.Head().Incarnation, func(text []byte, granted book.Entry) {
+		b.History.Granted(b.State.Lineage.Head().Incarnation, b.State.Breaks.Gaps.Last().From, func(text []byte, granted book.Entry) {
 			k := book.KeyOfEntry(text, &granted)
 			if entry, state := b.Book.Find(k); state == book.Live {
 				b.noteCovered(k, &entry)

@@ -50,6 +50,8 @@ func (l *Frames) bypassDisk(now unit.Mono) unit.Mono {
 // mayBypass counts the frames in flight that may go to the backups without the disk. With no close to follow, only a refill is worth that.
 func (l *Frames) mayBypass(now unit.Mono) int {
 	switch {
+	case l.Log.Mirrored(): // The standby may go on without them.
+		return 0
 	case l.Plan.LeaseOf(l.Self) == 0:
 	case l.shipped == 0 && !l.compactionNeeded(now):
 		return 0
@@ -94,8 +96,8 @@ func (l *Frames) seal(now unit.Mono) {
 	l.closing.sealedAt = now
 }
 
-// Secured reports whether a backup has synced the whole log, with its close record.
-func (l *Frames) Secured() bool { return l.closeShipped() && l.Shipper.Secured() }
+// Secured reports whether a backup or the standby has synced the whole log, with its close record.
+func (l *Frames) Secured() bool { return l.closeShipped() && (l.Log.Mirrored() || l.Shipper.Secured()) }
 
 // Closed reports whether a stopping process has nothing more to wait for. It waits a little for stewards that are being offered the slack.
 func (l *Frames) Closed(offering bool) bool {
@@ -106,6 +108,8 @@ func (l *Frames) Closed(offering bool) bool {
 		return l.logStalled() && l.shipped >= l.mayBypass(l.Clock.Mono()) && l.Shipper.Complete()
 	case !l.shipping:
 		return true
+	case l.Log.Mirrored(): // The standby's run will feed the backups.
+		return l.closeShipped() || l.Clock.Mono().Sub(l.closing.sealedAt) >= closePatience
 	}
 	now := l.Clock.Mono()
 	if now.Sub(l.closing.sealedAt) >= closePatience {

@@ -11,22 +11,38 @@ import (
 
 // Saved takes the news that more frames are synced.
 func (l *Frames) Saved(frames int) {
+	l.Log.Saved(frames)
+	l.PassOn()
+}
+
+// PassOn gives the backups the frames that have come to count as synced. It belongs in the step that has released their answers.
+func (l *Frames) PassOn() {
+	l.leads = l.leads || l.shipping && !l.Mirror.Muted()
+	frames := 0
+	for frames < len(l.inFlight) && l.inFlight[frames].End.Pos <= l.Log.Synced() {
+		frames++
+	}
+	if frames == 0 {
+		return
+	}
 	l.ship(frames)
-	l.synced, l.shipped = l.inFlight[frames-1].End, l.shipped-frames
+	last := &l.inFlight[frames-1]
+	l.synced, l.syncedEvents, l.shipped = last.End, last.nextEvent, l.shipped-frames
 	l.inFlight = slices.Delete(l.inFlight, 0, frames)
 	l.MeasureSpace()
-	l.Log.Saved(frames)
 }
 
 // ship passes the first so many frames in flight to the backups, ahead of their answers.
 func (l *Frames) ship(frames int) {
 	for ; l.shipped < frames; l.shipped++ {
-		l.Shipper.Append(l.inFlight[l.shipped])
+		l.Shipper.Append(l.inFlight[l.shipped].Part)
 	}
 	if l.closeShipped() {
 		l.Shipper.Finish()
 	}
-	l.Shipper.Ship(l.Clock.Mono())
+	if !l.Mirror.Muted() {
+		l.Shipper.Ship(l.Clock.Mono())
+	}
 }
 
 // trimming reports whether the last frame in flight ends a compaction.
@@ -46,7 +62,7 @@ func (l *Frames) Commit(now, frameAt unit.Mono) unit.Mono {
 		l.Log.Abandon(&commitlog.NotSaving)
 	}
 	wake := min(l.Log.Watch(now), l.bypassDisk(now))
-	if (l.Log.Busy() || l.Records.History.HoldsLog) && !l.closing.begun {
+	if (l.Log.Busy() || l.Mirror.Busy() || l.Records.History.HoldsLog) && !l.closing.begun {
 		return wake
 	}
 	l.planCompaction(now)
@@ -82,14 +98,28 @@ func (l *Frames) writeFrame(now unit.Mono, compacting bool) {
 	base := l.compaction.base
 	l.compaction.base = false
 	trim := compacting && l.advanceCompaction(now)
+	l.Records.SetUnshared(l.unshared())
 	end := l.Records.EndFrame(l.Witnesses())
 	l.Log.Reserve(l.SpaceWanted())
 	f := l.Log.Write(now, base, trim)
 	l.compaction.count(f)
-	l.inFlight = append(l.inFlight, wire.Part{End: end, Frame: f})
+	l.inFlight = append(l.inFlight, flight{wire.Part{End: end, Frame: f}, l.Records.History.Next})
+	l.Mirror.Append(wire.Part{End: end, Frame: f})
 	if trim { // The log is shorter from here on, and what it has of a copy's size must go by that.
 		l.MeasureSpace()
 	}
+}
+
+// unshared is the first event that the edge's other machine may go on without, or zero.
+func (l *Frames) unshared() uint64 {
+	_, paired := l.Plan.Partner(l.Self)
+	switch earlier := l.Records.Unshared; {
+	case earlier != 0 && !l.leads:
+		return earlier
+	case !paired && !l.Log.Mirrored(), l.syncedEvents == l.Records.History.Next:
+		return 0
+	}
+	return l.syncedEvents
 }
 
 // gatherUntil is how long the records of sliced work may wait for a request's frame. With a sync for each slice

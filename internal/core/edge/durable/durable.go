@@ -33,30 +33,51 @@ type Config struct {
 	Home        func() (wire.Group, unit.NodeID)
 	Witnesses   func() record.Witnesses // It returns those that the next frame must have.
 	Bypassed    func()                  // It is called before the backups get a frame that the disk may lack.
+	Mirror      Mirror
+}
+
+// Mirror is the stream to the edge's other machine, if it has one.
+type Mirror interface {
+	Append(wire.Part) // It takes each frame as that is written.
+	Busy() bool       // The next frame is to wait.
+	Muted() bool      // The backups are to be sent nothing.
+
+	// These are as for a backup.Shipper.
+	NeedsBase() bool
+	NeedsTrim() bool
+	Congested() bool
 }
 
 // Frames is the edge's log as a run writes it.
 type Frames struct {
 	Config
-	synced     unit.Mark
-	inFlight   []wire.Part // These frames are not yet synced.
-	shipped    int         // So many of them have gone to the backups all the same.
-	wroteAt    unit.Mono   // The last frame was written then.
-	compaction compaction
-	space      disk.Space
-	Shipper    *backup.Shipper
-	shipping   bool
-	closing    closing
+	synced       unit.Mark
+	syncedEvents uint64    // The log has synced the events before this one.
+	inFlight     []flight  // These frames are not yet synced.
+	shipped      int       // So many of them have gone to the backups all the same.
+	wroteAt      unit.Mono // The last frame was written then.
+	compaction   compaction
+	space        disk.Space
+	Shipper      *backup.Shipper
+	shipping     bool
+	leads        bool // The other machine cannot have gone on without the log that this process found.
+	closing      closing
+}
+
+// flight is a frame, and the number of the first event after it.
+type flight struct {
+	wire.Part
+	nextEvent uint64
 }
 
 // Open goes on with the log that a start has taken. Its next frame is the start record, unless the disk has that.
 func Open(c Config, taken *Replayed, rewritten bool) *Frames {
-	l := &Frames{Config: c, Shipper: backup.NewShipper(c.Env, c.Self, c.Plan, c.Events, c.Home)}
-	for i, f := range taken.frames {
-		l.compaction.recall(f)
-		l.synced = taken.ends[i]
-		if record.Shippable(f) {
-			l.Shipper.Append(wire.Part{End: taken.ends[i], Frame: f})
+	l := &Frames{Config: c, Shipper: backup.NewShipper(c.Env, c.Self, c.Plan, c.Events, c.Home), syncedEvents: taken.History.Next, compaction: taken.compaction}
+	for i := taken.stale; i < len(taken.frames); i++ {
+		p := wire.Part{End: taken.ends[i], Frame: taken.frames[i]}
+		if l.synced = p.End; record.Shippable(p.Frame) {
+			l.Shipper.Append(p)
+			l.Mirror.Append(p)
 		}
 	}
 	if rewritten {
@@ -87,6 +108,9 @@ func (l *Frames) SetPlan(p *plan.Plan) {
 // FeedBackups sends them what is due, logs any change to their list, and returns when to call it again.
 func (l *Frames) FeedBackups(now unit.Mono) unit.Mono {
 	l.Shipper.SetStalled(l.logStalled())
+	if l.Mirror.Muted() {
+		return unit.Never
+	}
 	if l.Log.Sealed() {
 		return min(l.Log.Watch(now), l.bypassDisk(now), l.Shipper.Flush(now))
 	}

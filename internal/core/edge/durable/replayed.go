@@ -14,24 +14,46 @@ import (
 // Replayed is a log as a start has it: its image, and the frames that the disk would hold of it.
 type Replayed struct {
 	*store.Image
-	frames []disk.Frame
-	ends   []unit.Mark
-	space  func() disk.Space
+	stored
+	space func() disk.Space
+}
+
+// stored is those frames. A standby lets the oldest go: see Follow.
+type stored struct {
+	frames     []disk.Frame
+	ends       []unit.Mark
+	compaction compaction // It has counted every frame.
+
+	stale     int // No stream needs so many of the first frames.
+	tailBytes int // The others take so much memory.
+	sinceBase int // So many of the last frames are those of an unfinished compaction.
 }
 
 // Replay applies the log's next frame.
 func (l *Replayed) Replay(f disk.Frame) error {
 	err := l.Image.Replay(f)
-	l.frames, l.ends = append(l.frames, f), append(l.ends, l.State.Lineage.Head())
+	l.keep(f)
 	return err
+}
+
+func (l *Replayed) keep(f disk.Frame) {
+	l.compaction.recall(f)
+	l.frames, l.ends = append(l.frames, f), append(l.ends, l.State.Lineage.Head())
+	l.tailBytes += memoryOf(f)
+	if l.sinceBase++; f.Base {
+		l.sinceBase = 1
+	}
+	if l.compaction.unfinished == 0 {
+		l.sinceBase = 0
+	}
 }
 
 // Rewrite returns the job of making frames that replace whatever log the disk has.
 // The oldest events give way if the disk is short of space.
 func (l *Replayed) Rewrite(emit func(disk.Frame)) work.Job {
-	l.frames, l.ends = nil, nil
+	l.stored = stored{}
 	w := record.NewWriter(l.Head(), func(f disk.Frame) {
-		l.frames, l.ends = append(l.frames, f), append(l.ends, l.State.Lineage.Head())
+		l.keep(f)
 		emit(f)
 	})
 	h, space := &l.History, l.space()

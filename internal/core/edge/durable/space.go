@@ -50,9 +50,11 @@ func (l *Frames) baseCost() int { return l.Records.Worth() + book.PutExcess*l.Re
 
 // SpaceWanted is how much the disk is to hold ready. It is enough for the edge to go on, and to grow a little, if the disk then fills.
 // Events get none: they never age, so an edge that had once been busy would hold that space for good.
-func (l *Frames) SpaceWanted() int {
-	need := padded(l.Records.Owed())
-	return max(need-l.compaction.logBytes, 0) + need*3/2
+func (l *Frames) SpaceWanted() int { return spaceWanted(l.Records.Owed(), l.compaction.logBytes) }
+
+func spaceWanted(owed, logBytes int) int {
+	need := padded(owed)
+	return max(need-logBytes, 0) + need*3/2
 }
 
 // unwritten is how many bytes of records the disk has yet to count.

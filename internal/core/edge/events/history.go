@@ -95,7 +95,8 @@ func (h *History) Renewals(visit func(text []byte, entry book.Entry, at unit.Tim
 }
 
 // Granted is the job of visiting the admits and renewals of the present incarnation, as far as memory has them.
-func (h *History) Granted(present unit.IncarnationID, visit func(text []byte, entry book.Entry)) work.Job {
+// A break may have taken earlier events into its stream, so the log that it took must have ended before them.
+func (h *History) Granted(present unit.IncarnationID, taken unit.Time, visit func(text []byte, entry book.Entry)) work.Job {
 	first := h.Next
 	for _, s := range h.Streams {
 		if s.Sequence == uint64(present) { // A break's first sequence is its name.
@@ -103,7 +104,7 @@ func (h *History) Granted(present unit.IncarnationID, visit func(text []byte, en
 		}
 	}
 	return work.Count(int(h.Next-first), func(i int) {
-		if v, _, text, entry := h.at(first + uint64(i)); v.renewal || v.kind == call.Admitted {
+		if v, _, text, entry := h.at(first + uint64(i)); v.at > taken && (v.renewal || v.kind == call.Admitted) {
 			visit(text, entry)
 		}
 	})

@@ -72,6 +72,15 @@ func (h *History) BeginStream(id, sequence uint64) {
 	h.setStreams(append(slices.Clone(h.Streams), record.Stream{ID: id, First: h.Next, Sequence: sequence}))
 }
 
+// Backdate has the last stream begin at an earlier event, or else at the oldest that is kept, and returns its number.
+func (h *History) Backdate(first uint64) uint64 {
+	first = max(first, h.First)
+	for i := range h.Streams {
+		h.Streams[i].First = min(h.Streams[i].First, first)
+	}
+	return first
+}
+
 // Found begins the events of an edge that has never run. The stream's id is even and a break's is odd, which tells readers that no tail came before.
 func (h *History) Found(random, sequence uint64) { h.BeginStream(random&^1|2, sequence) }
 

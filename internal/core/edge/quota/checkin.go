@@ -66,6 +66,9 @@ func (q *Accounts) checkIn(now unit.Mono, a *account) unit.Mono {
 		return now.Add(expiryPoll)
 	case a == q.home && head.Number.Generation() < a.Group.Generation:
 		ask := &wire.TakeNumber{Group: a.Group, Run: head.Run, Seen: head.Number, Promise: last.Promise, Proof: last.PromiseProof}
+		if _, paired := q.plan.Partner(q.self); paired { // The run has no standby, or has been muted until that had this plan's frame.
+			ask.Ground = wire.OtherAgrees
+		}
 		return a.Greet(now, q.plan, func(to unit.NodeID) { a.post(to, ask) })
 	case a.standing == nil:
 		hello := &wire.Hello{Group: a.Group, Promise: last.Promise, Proof: last.PromiseProof}

@@ -98,6 +98,13 @@ func (q *Accounts) conditionFor(a *account) *view.Condition {
 	return c
 }
 
+// ReportCondition has every steward told of the edge's condition now, and not only at its next renewal.
+func (q *Accounts) ReportCondition() {
+	for _, a := range q.accounts {
+		a.renewAt, a.wake = 0, 0
+	}
+}
+
 // admitsInPart reports whether the edge admits on some links, and waits only for stewards that are away.
 func (q *Accounts) admitsInPart() bool {
 	const patience = 10 // So many greetings take about four seconds, which is more than an election does.

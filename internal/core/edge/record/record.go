@@ -35,6 +35,8 @@ const (
 	NoteBurials                     // It holds Burials.
 	NoteOverflow                    // It holds an Overflow.
 	NoteAccount                     // It holds an Account.
+	NoteUnshared                    // It holds the number of the first event that the edge's other machine may lack, or zero.
+	NoteErased                      // It is empty. See Erasure.
 )
 
 // StoredTypes lists the structs that notes hold.
@@ -147,6 +149,7 @@ type Head struct {
 	Unconfirmed unit.Time
 	Redating    bool
 	Burials     []Burials
+	Unshared    uint64
 }
 
 // BeginEra lets the records from here on be read without any before them, as at a base or a start.
@@ -163,6 +166,9 @@ func (c *Encoder) BeginEra(h *Head) {
 	c.Marks(NoteListed, h.Listed...)
 	if h.Unconfirmed != 0 {
 		c.Word(NoteUnconfirmed, uint64(h.Unconfirmed))
+	}
+	if h.Unshared != 0 {
+		c.Word(NoteUnshared, h.Unshared)
 	}
 	if h.Redating {
 		c.Word(NoteRedating, 1)
@@ -290,3 +296,9 @@ func InPlace() disk.Frame { return disk.Frame{Data: book.AppendNote(nil, NoteInP
 
 // Marked is InPlace for a log that the boot mark has proven. It is complete after a reboot too, even on a disk that is not trusted.
 func Marked() disk.Frame { return disk.Frame{Data: book.AppendNote(nil, NoteInPlace, []byte{1})} }
+
+// Erasure returns the frame that empties a standby's log. The leader's frames follow it from a base, and count
+// for nothing until a trim has dropped it.
+func Erasure() disk.Frame {
+	return disk.Frame{Base: true, Trim: true, Data: book.AppendNote(nil, NoteErased, nil)}
+}

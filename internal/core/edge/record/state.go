@@ -31,6 +31,10 @@ type State struct {
 	Sightings []clock.Sighting `pb:"25" since:"8"` // They measure the gap after the log's end.
 
 	Weighed disk.Finding `pb:"17" since:"7"` // The run's start knew of this, so it says nothing against what the run wrote.
+
+	// Holders has the machine that wrote the log, and any other that home may let continue it. A machine
+	// that finds anything but itself here may not go on alone, and cannot take the log's battery clock for its own.
+	Holders wire.Halves `pb:"210" since:"8"`
 }
 
 // Breaks is what is left of an edge's breaks.

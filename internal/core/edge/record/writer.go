@@ -61,14 +61,22 @@ func fromWriter(f disk.Frame) bool {
 	return tag == NoteWhole
 }
 
+func isErasure(f disk.Frame) bool {
+	tag, _ := book.FirstNote(f.Data)
+	return tag == NoteErased
+}
+
 // Shippable reports whether a frame has a position of its own, so that a copy can go on with it.
 func Shippable(f disk.Frame) bool {
 	tag, _ := book.FirstNote(f.Data)
 	return tag != NoteWhole && tag != NoteRefutation && tag != NoteInPlace
 }
 
-// Finished returns a log's frames without those of any Writer that did not finish.
+// Finished returns a log's frames without those of any Writer that did not finish, or of a leader's log that has come only in part.
 func Finished(log []disk.Frame) (kept []disk.Frame) {
+	if len(log) > 0 && isErasure(log[0]) {
+		log = slices.DeleteFunc(slices.Clone(log), Shippable)
+	}
 	var whole []disk.Frame
 	for _, f := range log {
 		if !fromWriter(f) {

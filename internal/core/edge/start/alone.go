@@ -18,7 +18,7 @@ func (m *Machine) keepsAccounts() bool {
 	kind := d.judge(own, m.trusted()).Kind
 	isOpen := (kind == view.BoundDisk || kind == view.MarkedLog) && !d.InPlace && !d.Marked && !d.Littered
 	hasItsPlan := !d.PlanWentBack && !own.Plan.After(m.plan.Rank())
-	return isOpen && hasItsPlan && d.stayedUnder(own) && own.Trusted && m.trusted() && m.plan.LeaseOf(m.self) > 0
+	return own.Holders.Only(m.self, m.c.Machine) && isOpen && hasItsPlan && d.stayedUnder(own) && own.Trusted && m.trusted() && m.plan.LeaseOf(m.self) > 0
 }
 
 // aloneAt is when the edge may go on without a verdict, or Never. After a crash of such a run the witnesses have had their time already.
@@ -26,6 +26,8 @@ func (m *Machine) aloneAt() unit.Mono {
 	runs := m.c.Own.State.Lineage
 	switch {
 	case m.alone || m.c.Disk.Overruled || m.phase > judging || m.home == nil || runs.Head().Number == 0 || runs.Alone() >= lineage.MostAlone || !m.keepsAccounts():
+		return unit.Never
+	case m.contradict(runs), m.AwaitsPartner(): // The edge's other machine may have gone on.
 		return unit.Never
 	case runs.Alone() > 0 && m.c.Disk.unchanged() && m.register == nil:
 		return 0
@@ -52,7 +54,9 @@ func (m *Machine) Alone() bool { return m.alone }
 func (m *Machine) Passed() (_ []Standing, passed bool) { return m.out.Standings, m.phase == done }
 
 // Failed reports whether such a run must end, for another start to break, and whether a witness has spoken against it.
-func (m *Machine) Failed() (failed, contradicted bool) { return m.phase == overruled, m.wentBack }
+func (m *Machine) Failed() (failed, contradicted bool) {
+	return m.phase == overruled || m.AwaitsPartner(), m.wentBack
+}
 
 // pass gives the run its number.
 func (m *Machine) pass() phase {

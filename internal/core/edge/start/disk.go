@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"headroom/internal/core/disk"
+	"headroom/internal/core/edge/pair"
 	"headroom/internal/core/edge/record"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
@@ -24,6 +25,7 @@ type Disk struct {
 	InPlace  bool // An earlier start has found it so, and no run has followed.
 	Marked   bool // That start had the boot mark's word for the log.
 
+	Followed  bool // This process has kept the log as a standby, since a leader found it to be part of its own.
 	Overruled bool // This process has gone on alone with the log, and that has then failed its verdict.
 
 	// The boot mark says these.
@@ -40,6 +42,8 @@ type Disk struct {
 type Run struct {
 	Mark      unit.Mark `pb:"1"`
 	Resumable bool      `pb:"2"` // Home has checked it in, and no other node has heard of anything that its disk may lack.
+
+	Stance pair.Stance `pb:"3" since:"8"`
 }
 
 // Verdict is what a start has made of a log, with the reason in an operator's words.
@@ -110,6 +114,8 @@ func (d *Disk) judge(own *record.State, trusted bool) Verdict {
 		return Verdict{view.Broke, "the log is not as this machine's last process left it"}
 	case empty:
 		return Verdict{view.ClosedLog, "it was the first from this folder"}
+	case d.Followed:
+		return Verdict{view.Mirrored, "this machine has kept the log as the standby"}
 	case d.unchanged(), d.Marked:
 		return Verdict{view.MarkedLog, "the log is as the last process in this boot of the machine left it"}
 	case d.attested:

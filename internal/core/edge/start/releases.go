@@ -10,6 +10,9 @@ import (
 // keptReleases reports whether a break that takes the disk's own log has lost no Release that would still keep its id dead.
 // See journal/dated-reserves.md.
 func (m *Machine) keptReleases() bool {
+	if m.leftBehind() {
+		return false
+	}
 	switch m.out.Verdict {
 	case lostPower:
 		return !m.wentBack

@@ -43,6 +43,7 @@ const (
 // Config is what a start works with.
 type Config struct {
 	Self  unit.NodeID
+	Run   unit.RunID
 	Plan  *plan.Plan
 	Env   env.Env
 	Clock *clock.Clock
@@ -59,6 +60,9 @@ type Config struct {
 	Unsaved    func() int       // So many frames of that log wait for the disk.
 	PlanBehind func() bool      // A peer has a later plan.
 	WentBack   func(why string) // It takes the news that a witness has heard past the disk.
+
+	Machine unit.NodeID // This is Self, or its standby.
+	Partner Partner     // It is nil for an edge with one machine.
 }
 
 // Outcome is how a start has ended. The log's state already names the run.
@@ -69,6 +73,7 @@ type Outcome struct {
 	Rewritten    bool      // The disk has the start record. Otherwise that is the next frame.
 	UndatedRun   bool      // A run has broken whose log does not say when it began.
 	KeptReleases bool      // It is a break, but the log has every Release of the last minute.
+	Resequenced  uint64    // Unless it is zero, the break has given the log's events from this one on new sequences.
 	Standings    []Standing
 
 	KeepsAccounts bool            // The run may spend the quota in the log, within its leases.
@@ -93,6 +98,7 @@ const (
 	done
 	overruled // The edge has gone on alone, and its log has failed the verdict.
 	superseded
+	yielded // It could only break, and the edge's other machine may do better.
 )
 
 // Machine is one start.
@@ -113,11 +119,14 @@ type Machine struct {
 // New begins a start. One that resumes a run has its outcome at once.
 func New(c Config) *Machine {
 	own := c.Own.State
-	if c.Disk.outdatesMark(own.Lineage) {
+	if c.Partner == nil && c.Disk.outdatesMark(own.Lineage) { // A half's log also gains runs by following.
 		c.Disk.Log = trail.Unmarked
 	}
-	m := &Machine{c: c, run: wire.Run{ID: unit.RunID(c.Rand.Uint64() | 1)}, out: Outcome{Log: c.Own, From: own.Lineage.Head()}}
+	m := &Machine{c: c, run: wire.Run{ID: c.Run}, out: Outcome{Log: c.Own, From: own.Lineage.Head()}}
 	m.witnesses = witnesses{waitUntil: c.Clock.Mono().Add(witnessWait), self: c.Self, env: c.Env, own: own, marked: c.Disk.Last.Mark, seen: max(m.out.From.Number, c.Disk.Last.Mark.Number)}
+	if c.Partner != nil && m.out.From.Number > m.marked.Number {
+		m.marked.Pos = 0 // That run confirmed none of the frames that the other machine lacked when it took over.
+	}
 	m.SetPlan(c.Plan)
 	m.out.AloneAt = m.waitUntil
 	m.asksEarly, m.early = m.keepsAccounts(), map[unit.NodeID]unit.Mark{}
@@ -178,6 +187,7 @@ func (m *Machine) awaited() []unit.NodeID {
 
 // Receive takes a message from a steward or a backup.
 func (m *Machine) Receive(from unit.NodeID, message wire.Message) {
+	m.noteRival(message)
 	m.hear(m.c.Clock.Mono(), from, message, m.run.ID)
 	if m.phase == numbering && m.register != nil {
 		m.phase, m.run = judging, m.register.Newest
@@ -186,22 +196,22 @@ func (m *Machine) Receive(from unit.NodeID, message wire.Message) {
 		m.phase = superseded
 	}
 	if own := m.own.Lineage; m.phase < saving && !m.wentBack && !m.c.Disk.Salvaged && len(own) > 0 && m.contradict(own) {
-		m.wentBack = true
-		if m.alone { // The run has the log, and must end before anything else is written to it.
+		switch m.wentBack = m.shouldHaveAll(); {
+		case m.alone: // The run has the log, and must end before anything else is written to it.
 			m.phase = overruled
-			return
+		case m.wentBack:
+			m.c.WentBack(Contradicted)
+			m.refute(Contradicted)
 		}
-		m.c.WentBack(Contradicted)
-		m.refute(Contradicted)
 	}
 }
 
 // Stop notes a disk that is in its place, which no start could tell once the folder has been moved, and what the boot mark
-// proves, which none could after a reboot.
+// proves, which none could after a reboot. A log that follows another's may yet grow, so neither note would stay true of it.
 func (m *Machine) Stop() {
 	d, own := &m.c.Disk, m.c.Own.State
 	switch kind := d.judge(own, true).Kind; {
-	case m.phase > judging:
+	case m.phase > judging, m.c.Partner != nil:
 	case kind == view.MarkedLog:
 		m.c.Write(record.Marked())
 	case kind == view.BoundDisk && d.Stayed():
@@ -221,6 +231,7 @@ func (m *Machine) refute(why string) {
 func (m *Machine) Flush() unit.Mono {
 	now := m.c.Clock.Mono()
 	m.now = now
+	m.reviewGround()
 	for stuck := false; !stuck; {
 		next := m.step()
 		stuck, m.phase = next == m.phase, next
@@ -258,7 +269,7 @@ func (m *Machine) step() phase {
 
 // number lets an edge that has never had a link start alone, unless it may only be its plan that is old.
 func (m *Machine) number() phase {
-	if m.home == nil && m.seen == 0 && m.c.Clock.Trusted() && !m.c.PlanBehind() {
+	if m.home == nil && m.c.Machine == m.self && m.seen == 0 && m.c.Clock.Trusted() && !m.c.PlanBehind() {
 		return judging
 	}
 	return numbering
@@ -270,10 +281,12 @@ func (m *Machine) judge() phase {
 	switch {
 	case m.out.Kind == view.Broke && m.alone:
 		return overruled
+	case m.out.Kind == view.Broke && m.mustYield():
+		return yielded
 	case m.out.Kind == view.Broke:
 		m.chosen = backup.Copy{}
 		return choosing
-	case !m.heardEnough(), !m.c.Clock.Trusted(), m.AwaitsBinding() && m.now < m.waitUntil:
+	case !m.heardEnough() && !d.Followed, !m.c.Clock.Trusted(), m.AwaitsBinding() && m.now < m.waitUntil:
 		return judging
 	case m.alone:
 		return m.pass()
@@ -293,6 +306,8 @@ func (m *Machine) crossExamine(v Verdict, log *record.State) Verdict {
 	case v.Kind == view.Broke:
 	case m.register != nil && m.register.Forgotten:
 		return homeForgot
+	case m.register != nil && !m.isHolder() && !log.Closed:
+		return Verdict{view.Broke, "the edge's other machine has gone on without this one, and is lost"}
 	case m.contradict(log.Lineage):
 		return Verdict{view.Broke, Contradicted}
 	}
@@ -382,7 +397,7 @@ func (m *Machine) conclude(isOwn bool) phase {
 	m.dateTaking(log, reaches)
 	log.Lineage, log.Closed, log.Backups = log.Lineage.Begin(head), false, m.backups()
 	log.Trusted, log.BeganAt = Distrust(m.plan, m.self) == "", m.c.Clock.Now()
-	log.Weighed = m.c.Disk.Finding
+	log.Weighed, log.Holders = m.c.Disk.Finding, m.holdersAfter(log.Holders)
 	if own.Plan.After(log.Plan) {
 		log.Plan = own.Plan
 	}
@@ -441,7 +456,7 @@ func (m *Machine) beginIncarnation() unit.IncarnationID {
 	if refuted.PutBack {
 		b.PutBackAt = gap.To
 	}
-	m.out.Log.History.BeginStream(m.c.Rand.Uint64()|1, uint64(name))
+	m.beginEvents(uint64(name))
 	return name
 }
 
@@ -494,9 +509,12 @@ func (m *Machine) Describe(v *view.Edge) {
 	switch {
 	case m.phase >= saving:
 		v.Verdict, v.From, v.Written = m.out.Kind, m.out.From, m.out.Log.State.Lineage.Head()
+		v.Resequenced = m.out.Resequenced
 		v.Obstacle, v.Waiting = view.AwaitsDisk, "its disk to save the log that it has taken"
 	case m.phase == numbering && (m.home == nil || m.seen.Generation() > m.home.Group.Generation):
 		v.Obstacle, v.Waiting = view.AwaitsPlan, "the cluster's current plan"
+	case m.AwaitsPartner():
+		v.Stage, v.Obstacle, v.Waiting = view.StandingBy, view.AwaitsPartner, "its other machine, which may have a better log"
 	case m.phase == numbering:
 		v.Obstacle, v.Waiting = view.AwaitsHome, fmt.Sprintf("steward %s, its home, to check it in", m.plan.Stewards[m.home.Group.Steward].Name)
 	case len(v.Awaited) > 0:

@@ -61,6 +61,8 @@ type witnesses struct {
 	home     *steward       // It is nil for an edge that has never had a link.
 	marked   unit.Mark      // A run got this far on this machine, in this boot.
 	seen     unit.RunNumber // This is the highest that is known to have been given.
+	ground   wire.Ground
+	holders  *wire.Halves // Home has last named these.
 
 	// The backups of a disk that may go on alone are asked before the run has a number, since that may never come.
 	asksEarly bool
@@ -128,6 +130,7 @@ func (w *witnesses) hear(now unit.Mono, from unit.NodeID, message wire.Message, 
 	case *wire.Standing:
 		w.hearStanding(from, m, run)
 	case *wire.Register:
+		w.holders = &m.Holders
 		w.hearRegister(now, from, m, run)
 	default:
 		if w.search != nil {
@@ -195,7 +198,7 @@ func (w *witnesses) hearRegister(now unit.Mono, from unit.NodeID, m *wire.Regist
 
 func (w *witnesses) takeNumber(at unit.NodeID, run unit.RunID) {
 	last := w.own.Witnessed.Of(w.home.Group)
-	w.env.Send(at, &wire.TakeNumber{Group: w.home.Group, Run: run, Seen: w.seen, Promise: last.Promise, Proof: last.PromiseProof})
+	w.env.Send(at, &wire.TakeNumber{Group: w.home.Group, Run: run, Seen: w.seen, Ground: w.ground, Promise: last.Promise, Proof: last.PromiseProof})
 }
 
 // ask sends the questions that are due, and returns when there is more to do.

@@ -35,6 +35,7 @@ type Image struct {
 	InPlace   bool       // See record.InPlace.
 	Marked    bool       // See record.Marked.
 	Watermark unit.Time  // Reservations that expire by this time have ended.
+	Unshared  uint64     // Unless it is zero, the edge's other machine may go on without the events from this one on.
 	undated   []book.Key // These tombstones wait for a trusted clock.
 	Burials   burials
 	overflow  overflow
@@ -66,6 +67,7 @@ func (m *Image) Head() *record.Head {
 	return &record.Head{
 		State: *m.State, Watermark: m.Watermark, Events: m.History.Note(),
 		Links: m.Links, Listed: slices.Collect(maps.Keys(m.listed)), Unconfirmed: m.unconfirmed, Redating: m.redating, Burials: m.Burials.After(m.Watermark),
+		Unshared: m.Unshared,
 	}
 }
 
@@ -79,6 +81,16 @@ func (m *Image) Replay(f disk.Frame) error {
 		m.Book.Forget(m.Watermark, math.MaxInt)
 	}
 	return nil
+}
+
+// ForgetDated lets go of the oldest undated tombstones that the log has dated since, so that a replay can go on forgetting ended ids.
+func (m *Image) ForgetDated() {
+	for ; len(m.undated) > 0; m.undated = m.undated[1:] {
+		if until, dead := m.Book.DeadUntil(m.undated[0]); dead && until == Undated {
+			return
+		}
+	}
+	m.undated = nil
 }
 
 // replayPut puts an entry into the book, on the route of a note.
@@ -209,6 +221,7 @@ func (m *Image) replayState(body []byte) error {
 	}
 	if m.State.Lineage.Head().Incarnation != was.Incarnation {
 		m.Book.Uncover()
+		m.Unshared = 0
 	}
 	return err
 }
@@ -225,6 +238,8 @@ func (m *Image) replayWords(tag byte, body []byte) error {
 		m.Watermark = max(m.Watermark, unit.Time(word(1)))
 	case tag == record.NoteUnconfirmed && words == 1:
 		m.unconfirmed = unit.Time(word(0))
+	case tag == record.NoteUnshared && words == 1:
+		m.Unshared = word(0)
 	case tag == record.NoteRedating && words == 1:
 		m.redating = word(0) != 0
 	case tag == record.NoteListed, tag == record.NoteUnlisted:

@@ -76,6 +76,14 @@ func (rec *Store) RecordCover(k book.Key) {
 	}
 }
 
+// SetUnshared logs a change of Unshared.
+func (rec *Store) SetUnshared(first uint64) {
+	if first != rec.Unshared {
+		rec.Unshared = first
+		rec.enc.Word(record.NoteUnshared, first)
+	}
+}
+
 // Overfull reports whether the next frame is long enough.
 func (rec *Store) Overfull() bool {
 	const backlog = 256 << 10

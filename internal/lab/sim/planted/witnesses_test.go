@@ -103,7 +103,7 @@ var clockBugs = []bug{
 	{"a horizon is counted from the answer", check.Outlasts, "TestAnEdgeCountsAHorizonOnItsOwnStopwatch",
 		"edge/quota/horizon.go", "asked := max(p.checkInAt, a.end.AskedAt())", "asked := max(p.checkInAt, a.end.AskedAt()); if BUG { asked = q.clock.Mono() }"},
 	{"a start leaves a time that no log has heard of", check.UnbackedQuota, "TestACrashDuringAStartForgetsNoLeap",
-		"edge/runner.go", "r.timeSaved = r.clock.Count()", "r.timeSaved = BUG || r.clock.Count()"},
+		"edge/runner.go", "r.timeSaved = r.standby != nil", "r.timeSaved = BUG || r.standby != nil"},
 	{"a battery clock goes with the disk", check.EndedEarly, "TestAnotherMachinesBatteryClockMeasuresNothing",
 		"clock/battery.go", "return s.Reading.Stopwatch == battery", "return !BUG && s.Reading.Stopwatch == battery"},
 	{"any stopwatch measures a gap", check.UnbackedQuota, byChaos,

@@ -1,0 +1,89 @@
+package start
+
+import (
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
+)
+
+// This file has what is different about a start on one of an edge's two machines.
+
+// Partner is what a start knows of the edge's other machine.
+type Partner interface {
+	Ground() wire.Ground
+	Outdated(newest unit.RunNumber) // It takes the news that another run has taken a number since.
+	MayBreak() bool                 // It reports whether the other is known to have no better log, or has been given up.
+}
+
+// Fit reports whether the start would continue the disk's log, as far as no other node objects.
+func (m *Machine) Fit() bool {
+	own, d := m.c.Own.State, &m.c.Disk
+	return len(own.Lineage) > 0 && !d.Littered && d.judge(own, m.trusted()).Kind != view.Broke
+}
+
+// Yielded reports whether the start has ended without an outcome, for the other machine to try.
+func (m *Machine) Yielded() bool { return m.phase == yielded }
+
+// AwaitsPartner reports whether home has refused a number for the other machine's sake.
+func (m *Machine) AwaitsPartner() bool {
+	return m.phase == numbering && m.holders != nil && m.holders.HasOther(m.self, m.c.Machine)
+}
+
+// Newest is the latest run that the start knows of.
+func (m *Machine) Newest() unit.RunNumber { return m.seen }
+
+// noteRival keeps a start from asking again on a ground that is older than the run which it would supersede.
+func (m *Machine) noteRival(message wire.Message) {
+	if r, ok := message.(*wire.Register); ok && m.c.Partner != nil && m.phase == numbering && r.Newest.Number > m.seen && r.Newest.ID != m.run.ID {
+		m.c.Partner.Outdated(r.Newest.Number)
+		m.reviewGround()
+	}
+}
+
+// reviewGround has home asked again at once if there is a new reason.
+func (m *Machine) reviewGround() {
+	if m.c.Partner == nil || m.home == nil {
+		return
+	}
+	if ground := m.c.Partner.Ground(); ground != m.ground {
+		m.ground, m.holders, m.home.Greetings, m.home.GreetAt = ground, nil, 0, 0
+	}
+}
+
+func (m *Machine) isHolder() bool { return m.register.Holders.Has(m.self, m.c.Machine) }
+
+// holdersAfter is what a start record says of the machines that may continue its log. Only a check-in makes this one the only one.
+func (m *Machine) holdersAfter(logged wire.Halves) wire.Halves {
+	if m.register != nil {
+		logged = logged.And(m.register.Holders)
+	}
+	return logged.And(wire.HalvesOf(m.self, m.c.Machine))
+}
+
+// shouldHaveAll reports whether a witness that has heard past the log shows that the disk went back. Otherwise it has only been left behind.
+func (m *Machine) shouldHaveAll() bool {
+	if m.register == nil || m.register.Forgotten {
+		return !m.plan.HadStandby(m.self)
+	}
+	return m.isHolder()
+}
+
+func (m *Machine) mustYield() bool {
+	return m.c.Partner != nil && m.register != nil && m.register.Holders.HasOther(m.self, m.c.Machine) && !m.c.Partner.MayBreak()
+}
+
+// leftBehind reports whether the other machine may have gone on without the end of the log that is taken. A backup has no such end.
+func (m *Machine) leftBehind() bool {
+	return m.register != nil && m.chosen.Frames == nil &&
+		(!m.isHolder() || m.plan.HadStandby(m.self) && (m.register.Forgotten || m.contradict(m.out.Log.State.Lineage)))
+}
+
+// beginEvents begins a break's stream of events. That takes in those whose sequences the other machine may have used for its own.
+func (m *Machine) beginEvents(sequence uint64) {
+	log := m.out.Log
+	log.History.BeginStream(m.c.Rand.Uint64()|1, sequence)
+	if log.Unshared != 0 && m.leftBehind() {
+		m.out.Resequenced = log.History.Backdate(log.Unshared)
+	}
+	log.Unshared = 0
+}
