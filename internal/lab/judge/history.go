@@ -88,6 +88,7 @@ func newHistory(rec *record.Record, skew []time.Duration) *history {
 			h.apply(ev, e, &rec.Network)
 		}
 	}
+	h.joinPairs(&rec.Network)
 	for _, spells := range h.spells {
 		for _, s := range spells {
 			unsettled = append(unsettled, s.window)

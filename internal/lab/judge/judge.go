@@ -93,7 +93,7 @@ func newTrial(rec *record.Record) *trial {
 	}
 	for i, e := range net.Edges {
 		t.res.PerEdge[i].Name = e.Name
-		if !e.StewardMachine {
+		if !e.StewardMachine && net.EdgeOf(unit.NodeID(i)) == unit.NodeID(i) {
 			t.res.Edges++
 		}
 	}
