@@ -70,7 +70,7 @@ type line interface {
 // Client is a connection to one edge. It is safe for concurrent use, reconnects by itself, and follows the leader of an edge with a standby.
 // Calls of Reserve, Extend and Release that are made at the same time share batches, and each keeps its own outcome.
 type Client struct {
-	// Admission, Status, Directory and Rejections make single attempts. In a client from New, the last two
+	// Admission, Status, Directory and Rejections make single attempts. In a client from New, Status and Directory
 	// speak to the node at the address given, whether or not that leads.
 	Admission  v1.AdmissionServiceClient
 	Status     v1.StatusServiceClient
@@ -119,11 +119,7 @@ func ParseToken(text string) (string, error) {
 
 // New makes a client for an address that ParseAddress accepts. It connects on first use.
 func New(address string, o Options) (*Client, error) {
-	halves := []*Node{{URL: cmp.Or(canonical(address), address)}}
-	if o.Standby != "" {
-		halves = append(halves, &Node{URL: cmp.Or(canonical(o.Standby), o.Standby)})
-	}
-	l, err := newLine(func(n *Node) (*grpc.ClientConn, error) { return prepare(n.URL, o.forHalf(n)) }, true, halves)
+	l, err := NewLine(address, o)
 	if err != nil {
 		return nil, err
 	}
@@ -131,6 +127,16 @@ func New(address string, o Options) (*Client, error) {
 	given := l.halves[0].conn
 	c.Status, c.Directory = v1.NewStatusServiceClient(given), v1.NewDirectoryServiceClient(given)
 	return c, nil
+}
+
+// NewLine is New for a program that sends its calls by itself, and only wants to know which half of a pair leads.
+// Give it Options.Standby, since it learns of the other half only through calls that it has carried.
+func NewLine(address string, o Options) (*Line, error) {
+	halves := []*Node{{URL: cmp.Or(canonical(address), address)}}
+	if o.Standby != "" {
+		halves = append(halves, &Node{URL: cmp.Or(canonical(o.Standby), o.Standby)})
+	}
+	return newLine(func(n *Node) (*grpc.ClientConn, error) { return prepare(n.URL, o.forHalf(n)) }, true, halves)
 }
 
 // forHalf lets a half that the edge has named show a certificate for its own address.

@@ -71,8 +71,11 @@ func (h *half) awaitDeposed(ctx context.Context) bool {
 
 // check refuses the calls that the node itself would not, because they need not reach it.
 func (h *half) check(path string) error {
-	if (path == v1.AdmissionService_BatchStream_FullMethodName || path == v1.AdmissionService_ListRejections_FullMethodName) && h.standsBy() {
-		return api.ErrNotLeader
+	switch path {
+	case v1.AdmissionService_BatchStream_FullMethodName, v1.AdmissionService_ListRejections_FullMethodName, v1.RejectionService_ListRefused_FullMethodName:
+		if h.standsBy() {
+			return api.ErrNotLeader
+		}
 	}
 	return nil
 }
