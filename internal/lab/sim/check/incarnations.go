@@ -138,10 +138,29 @@ func (p *process) noteSaved(to unit.Mark) {
 }
 
 // holds reports whether the log that the incarnation took reaches a point.
-func (in *incarnation) holds(saved *unit.Mark) bool { return saved.Compare(in.from) <= 0 }
+func (in *incarnation) holds(saved *unit.Mark) bool {
+	return saved.Compare(in.from) <= 0 && !in.forked(*saved)
+}
 
 // undoes reports whether whatever was written after a point lies in the tail.
-func (in *incarnation) undoes(after unit.Mark) bool { return after.Compare(in.from) >= 0 }
+func (in *incarnation) undoes(after unit.Mark) bool {
+	return after.Compare(in.from) >= 0 || in.forked(after)
+}
+
+// forked reports whether a point is in a run that went on alone, and from which the log that was taken does not descend.
+// Such a run has the number of the one before it, and may have begun from an old disk, so its marks do not rank among that log's.
+func (in *incarnation) forked(at unit.Mark) bool {
+	runs := in.edge.runs
+	if !runs[at.Run].alone {
+		return false
+	}
+	for id := in.from.Run; id != at.Run; id = runs[id].from.Run {
+		if r, known := runs[id]; !known || r.from.Run == id {
+			return true
+		}
+	}
+	return false
+}
 
 // restore copies what was known of an id at the end of the log. A change that had been taken by then, and not yet
 // answered, may or may not be in it.

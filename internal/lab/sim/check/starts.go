@@ -14,6 +14,8 @@ import (
 type run struct {
 	serial int       // So many of its edge's had been seen before it.
 	began  unit.Time // Its first process started then.
+	from   unit.Mark // It took a log that ended here.
+	alone  bool      // It began without a number of its own.
 }
 
 // excuse is why the next run on a machine may break. It lasts until a later run than those known has synced its start there.
@@ -47,7 +49,7 @@ func (c *Checker) followRun(p *process) {
 		return
 	}
 	if _, known := e.runs[now.Run]; !known {
-		e.runs[now.Run] = run{len(e.runs), p.began}
+		e.runs[now.Run] = run{len(e.runs), p.began, p.view.From, p.view.Run == 0 && now.Number != 0}
 		for m := range e.machines {
 			if m != p.machine {
 				c.ExcuseOn(m)

@@ -311,3 +311,27 @@ func TestACleanStopVouchesForNoBootThatWentBeforeItAlone(t *testing.T) {
 		c.within(10*time.Second, "the edge breaks", c.inStage(c.id, view.InDoubt))
 	})
 }
+
+// The old disk goes on alone from an earlier position than its backups have, so the break undoes all that it answered.
+// The checker must not take those answers for a part of the copy, whose run has the same number.
+func TestABreakUndoesWhatAnOldDiskAnsweredAlone(t *testing.T) {
+	atOutpost(t, plan.TrustAlways, func(c *outpost) {
+		image := c.m.Disk.Image()
+		for range 20 {
+			c.obtain(time.Second, "a brief one", c.id, c.request("out", unit.Mbps, 100*time.Millisecond))
+		}
+		c.awaitCaughtUp(c.id)
+		c.Run(aloneLease)
+		c.cutOff()
+		c.m.PowerOff()
+		c.m.Disk.RollBack(image)
+		c.Check.Excuse(c.id)
+		c.reboot(0)
+		late := c.small()
+		late.Op, late.Sequence, late.Wait = call.Ensure, 20, time.Second
+		c.expectOutcome(c.id, call.Request{Op: call.Release, ID: late.ID, Sequence: 24}, call.OK)
+		c.HealAll()
+		c.within(10*time.Second, "the edge breaks", c.inStage(c.id, view.InDoubt))
+		c.obtain(5*time.Second, "the lost Release bars nothing", c.id, late)
+	})
+}
