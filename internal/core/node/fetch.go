@@ -33,6 +33,8 @@ type fetching struct {
 	pause  time.Duration
 	at     unit.Mono
 	jury   []juror
+
+	seconded [sha256.Size]byte // A node that this one's plan does not name has offered this.
 }
 
 type juror struct {
@@ -188,20 +190,27 @@ func (n *Node) believesOffer(from unit.NodeID, m *wire.NewPlan) bool {
 	return n.tallyPlan(from, m)
 }
 
-// tallyPlan notes an edge's offer, and reports whether most of the jury, and more than one, have made the same.
+// tallyPlan notes an offer, and reports whether most of the jury have made the same. No one key is believed,
+// so a jury of one needs a second, which can only be a node that has been added since.
 func (n *Node) tallyPlan(from unit.NodeID, m *wire.NewPlan) (agreed bool) {
-	jury, sender := n.fetching.jury, n.fetching.juror(from)
-	if sender == nil || m.Change != nil && m.Change.From != n.plans.Newest().Rank() {
+	f, sender := &n.fetching, n.fetching.juror(from)
+	seconds := len(f.jury) == 1 && int(from) >= len(n.Plan().Nodes)
+	if sender == nil && !seconds || m.Change != nil && m.Change.From != n.plans.Newest().Rank() {
 		return false
 	}
-	sender.offered = sha256.Sum256(m.Encoded())
+	offered := sha256.Sum256(m.Encoded())
+	if seconds {
+		f.seconded = offered
+	} else {
+		sender.offered = offered
+	}
 	votes := 0
-	for _, j := range jury {
-		if j.offered == sender.offered {
+	for _, j := range f.jury {
+		if j.offered == offered {
 			votes++
 		}
 	}
-	return votes > max(1, len(jury)/2)
+	return votes > len(f.jury)/2 && (votes > 1 || f.seconded == offered)
 }
 
 // ordersPlans reports whether this node is among the first to have each plan, in a network whose edges pass none on.

@@ -8,6 +8,7 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
 )
 
@@ -67,17 +68,50 @@ func TestAMachineThatIsPutBackBesideOneEdgeTakesARefoundingThroughALaterOne(t *t
 	})
 }
 
+func rejoinLaterMachines(s *stage, lost bool) {
+	first := s.Machines[s.Plan().Hosts()[0]]
+	s.startAll(s.announce(oneEdgeWithMachinesIn("abc"))...)
+	s.Run(5 * time.Second)
+	if first.PowerOff(); lost {
+		s.wipe(first.ID)
+	}
+	s.Start(first.ID)
+	s.Run(outlastsJury)
+	s.promise(s.Node(first.ID).Plan().Rank() == s.Plan().Rank(), check.Stuck, "the machine still has its folder's plan")
+}
+
 // Its folder's plan names only itself and one edge, and a jury takes two.
 func TestTheFirstMachineOfOneEdgeRejoinsLaterOnesAfterALostDisk(t *testing.T) {
-	keptEitherWay(t, func() *topology.Topology { return oneEdgeWithMachinesIn("a") }, func(s *stage, lost bool) {
-		first := s.Machines[s.Plan().Hosts()[0]]
-		s.startAll(s.announce(oneEdgeWithMachinesIn("abc"))...)
-		s.Run(5 * time.Second)
-		if first.PowerOff(); lost {
-			s.wipe(first.ID)
+	keptEitherWay(t, func() *topology.Topology { return oneEdgeWithMachinesIn("a") }, rejoinLaterMachines)
+}
+
+// That plan names no admin's key either, so only the word of two nodes will do.
+func TestAMachineFromBeforeSigningRejoinsLaterOnesBesideOneEdge(t *testing.T) {
+	scriptOn(t, func() *topology.Topology { return oneEdgeWithMachinesIn("a") }, 2, func(s *stage) {
+		s.enactEverywhere(placement.Amend(s.Plan(), func(p *plan.Plan) { p.Features = plan.GrowthFeatures }), nil)
+		rejoinLaterMachines(s, true)
+	}, func(s *stage) { s.FoundAt(plan.GrowthFeatures - 1) })
+}
+
+func TestOneKeyGivesAMachineFromBeforeSigningNoPlan(t *testing.T) {
+	const stranger = unit.NodeID(7)
+	scriptOn(t, func() *topology.Topology { return oneEdgeWithMachinesIn("a") }, 1, func(s *stage) {
+		machine, was := s.Machines[s.Plan().Hosts()[0]], s.Plan()
+		forge := func(name string) *wire.NewPlan {
+			return &wire.NewPlan{Plan: placement.Amend(was, func(p *plan.Plan) { p.Tokens = []plan.Token{{Name: name, Role: plan.RoleAdmin, Digest: addedToken.Digest}} })}
 		}
-		s.Start(first.ID)
-		s.Run(outlastsJury)
-		s.promise(s.Node(first.ID).Plan().Rank() == s.Plan().Rank(), check.Stuck, "the machine still has its folder's plan")
-	})
+		own, other := forge("own"), forge("other")
+		for range 20 {
+			machine.Do(func() {
+				n := s.Node(machine.ID)
+				n.Receive(holder, &wire.Ping{Plan: own.Plan.Rank()})
+				n.Receive(holder, own)
+				n.Receive(stranger, other)
+			})
+			s.Run(100 * tick)
+		}
+		if s.Node(machine.ID).Plan() != was {
+			s.fatalf("it has taken a plan that only one node offers")
+		}
+	}, func(s *stage) { s.FoundAt(plan.GrowthFeatures - 1) })
 }
