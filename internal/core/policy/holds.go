@@ -93,3 +93,6 @@ func (h *holds) expire(now unit.Mono) (unclaimed unit.Kbps, next unit.Mono) {
 	h.list = kept
 	return unclaimed, next
 }
+
+// Held is the slack that is set aside for retries.
+func (e *Estimator) Held() unit.Kbps { return e.holds.need() }

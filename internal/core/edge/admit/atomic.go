@@ -60,7 +60,7 @@ func (d *Desk) attempt(r *call.Request, patient bool) *call.Answer {
 	d.admits, d.admitted, d.lapsed = admits, admitted, lapsed
 	switch {
 	case hasQuota:
-		return d.rejectOverAllowance(r)
+		return d.rejectOverAllowance(r, trial.Asker)
 	case failure == nil:
 		return d.rejectWhole(r, trial)
 	case failure.Outcome == call.Unavailable: // That is about the edge, and leaves open what an earlier attempt has done.

@@ -27,7 +27,8 @@ type choice struct {
 	stays bool   // It is stranded, and is extended where it lies so that it outlives those that give way for it.
 
 	// These say how it was weighed.
-	refusal *call.Answer // Set if something other than quota bars it.
+	refusal       *call.Answer // Set if something other than quota bars it.
+	overAllowance bool         // That is a long allowance, and it has all of its quota.
 	quota.Weighing
 }
 
@@ -151,7 +152,7 @@ func (d *Desk) choose(k book.Key, choices []choice, was *charge.Holding, old boo
 	}
 	for i := range choices {
 		c := &choices[i]
-		if old.Rate != 0 && d.changesNothing(k, c, old) {
+		if c.overAllowance = false; old.Rate != 0 && d.changesNothing(k, c, old) {
 			c.Verdict, c.refusal = policy.Fits, d.unconfirmable(k, &old)
 		} else if c.refusal = d.barred(k, c, was, old); c.refusal == nil {
 			if c.Route.OffPath {
@@ -298,7 +299,9 @@ func (c *choice) listNeeds(was *charge.Holding) {
 func (d *Desk) rejectChoice(k book.Key, c *choice) *call.Answer {
 	d.refused, d.asker = c.Rate, view.Asker{ID: k[0], Group: book.GroupOf(c.Text, &c.Entry)[0]}
 	if c.refusal != nil {
-		d.waits.lacking = nil
+		if d.waits.lacking = nil; c.overAllowance {
+			d.Quota.AwaitAllowance(&c.Weighing, k, c.refusal)
+		}
 		return c.refusal
 	}
 	d.waits.lacking = c.Needs

@@ -16,7 +16,10 @@ func (d *Desk) overAllowance(k book.Key, c *choice, was *charge.Holding, only bo
 	switch {
 	case refusal == nil, trial == nil && c.Verdict != policy.Fits:
 		return nil
-	case trial == nil, !only, refusal.Reason != call.QuotaOnItsWay:
+	case trial == nil:
+		c.overAllowance = true
+		return refusal
+	case !only, refusal.Reason != call.QuotaOnItsWay:
 		return refusal
 	case d.batch.overAllowance == nil:
 		d.batch.overAllowance, d.batch.overAllowanceAt = refusal, trial.Part
@@ -25,8 +28,9 @@ func (d *Desk) overAllowance(k book.Key, c *choice, was *charge.Holding, only bo
 }
 
 // rejectOverAllowance answers a batch that has all of its quota, and lacks allowance.
-func (d *Desk) rejectOverAllowance(r *call.Request) *call.Answer {
+func (d *Desk) rejectOverAllowance(r *call.Request, asker book.Key) *call.Answer {
 	b := &d.batch
+	d.Quota.AwaitAllowance(&b.whole, asker, b.overAllowance)
 	b.failed, d.waits.lacking, d.replaced, d.refused = b.overAllowanceAt, nil, charge.Holding{}, 0
 	return d.withSubject(&r.Parts[b.failed], b.overAllowance)
 }

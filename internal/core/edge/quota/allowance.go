@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/core/work"
@@ -109,6 +111,19 @@ func (q *Accounts) AskAllowance(s *Share, more unit.Kbps) *call.Answer {
 	return s.Rejection(call.QuotaOnItsWay, s.RefillTime())
 }
 
+// AwaitAllowance notes that a request which has all of its quota is rejected for an allowance, so that the quota is held for its retry.
+func (q *Accounts) AwaitAllowance(w *Weighing, k book.Key, refusal *call.Answer) {
+	if refusal.Reason != call.QuotaOnItsWay {
+		return
+	}
+	for _, n := range w.Needs {
+		if n.More > 0 {
+			n.Share.gauge.Rejected(q.clock.Mono(), n.request(k), policy.Fits, policy.Short, refusal.RetryAfter)
+			q.Touch(n.Share)
+		}
+	}
+}
+
 // NoteAdmit takes the news that a reservation has some rate on a share, and has raised the long use by so much.
 func (q *Accounts) NoteAdmit(s *Share, rate, moreLong unit.Kbps) {
 	if s.long != nil {
@@ -141,7 +156,8 @@ func (q *Accounts) reviewAllowance(now unit.Mono, s *Share) unit.Mono {
 	l := s.long
 	use, has := q.LongUse(s), l.wanted().Kbps()
 	band, next := l.margin.band(now, s.Capacity-use, s.Capacity, s.widestFilm(), s.sharers)
-	idle, pause := min(has, s.quota())-use, q.plan.Renewal()
+	held := s.gauge.Held() // A retry may be long, and would then need its allowance just as the last of its quota comes.
+	idle, pause := min(has, s.quota())-use-held, q.plan.Renewal()
 	if idle > band.most {
 		pause = min(pause, trimPause)
 	}
@@ -162,7 +178,7 @@ func (q *Accounts) reviewAllowance(now unit.Mono, s *Share) unit.Mono {
 		}
 		next = min(next, now.Add(RetrySoon))
 	default:
-		l.totals.Lowered += has - use - band.low
+		l.totals.Lowered += has - use - held - band.low
 		q.logFirst(s)
 		l.margin.trimmedAt = now
 		a.gate = max(a.gate, q.log.Latest())
