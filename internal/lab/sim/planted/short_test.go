@@ -10,7 +10,7 @@ var shortBugs = []bug{
 	{"a raise of an allowance is spent before the steward has stated it", check.Outlasts, "TestASessionIsNotRenewedIntoAFilmWithoutAllowance",
 		"edge/quota/allowance.go", "l.asked = l.wanted().Raised + use + band.high - has\n", "l.asked = l.wanted().Raised + use + band.high - has\nif BUG { l.totals.Raised = l.asked }\n"},
 	{"an allowance is lowered below the long use", check.Outlasts, byChaos,
-		"edge/quota/allowance.go", "l.totals.Lowered += has - use - band.low\n", "l.totals.Lowered += has - use - band.low\nif BUG { l.totals.Lowered += use }\n"},
+		"edge/quota/allowance.go", "l.totals.Lowered += has - use - held - band.low\n", "l.totals.Lowered += has - use - held - band.low\nif BUG { l.totals.Lowered += use }\n"},
 	{"a fence keeps no allowance", check.Outlasts, "TestALostDisksFenceShrinks",
 		"ledger/short.go", "wire.AllowanceOf(of.Lasting(t.Link))\n", "wire.AllowanceOf(of.Lasting(t.Link))\nif BUG { f.Totals[i].Long = wire.AllowanceOf(0) }\n"},
 	{"an edge declares the slack that its short deadline has freed", check.Unbalanced, "TestAnEdgePastItsShortHorizonDeclaresNoSlackToARefoundedSteward",
