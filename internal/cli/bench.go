@@ -88,7 +88,8 @@ func (f *benchFlags) config(cmd *cobra.Command) (bench.Config, error) {
 		return bench.Config{}, err
 	}
 	cfg := bench.Config{
-		Transport: bench.Transport(f.transport), Ensure: f.ensure, Retries: f.workload.retries, Wait: f.workload.wait, ReadyWait: f.readyWait, Progress: cmd.ErrOrStderr(),
+		Transport: bench.Transport(f.transport), Ensure: f.ensure, Retries: f.workload.retries, Wait: f.workload.wait, Habits: f.workload.habits,
+		ReadyWait: f.readyWait, Progress: cmd.ErrOrStderr(),
 	}
 	w, err := f.workload.load()
 	if err != nil {

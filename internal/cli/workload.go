@@ -5,7 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
+	"headroom/internal/core/policy"
 	"headroom/internal/lab/record"
 	"headroom/internal/lab/scenario"
 	"headroom/internal/lab/workload"
@@ -18,6 +20,8 @@ type workloadFlags struct {
 	outage        bool
 	retries       record.RetryMode
 	wait          time.Duration
+	habits        record.Habits
+	lowest        string
 }
 
 func (f *workloadFlags) register(cmd *cobra.Command) {
@@ -26,6 +30,8 @@ func (f *workloadFlags) register(cmd *cobra.Command) {
 	flags.StringVar(&f.scenario, "scenario", "", "replay the built-in scenario of this `NAME`")
 	flags.Var(&f.retries, "retries", `after "quota on its way": probe (retry once, release at once), keep (retry once) or none`)
 	flags.DurationVar(&f.wait, "wait", 0, "make that retry at once, with this as its wait, and keep what it admits unless --retries says probe")
+	flags.DurationVar(&f.habits.TopologyWait, "topology-wait", 0, "set the topology's wait to this, and leave each first try to it")
+	flags.StringVar(&f.lowest, "lowest", "", "let plain requests start at this `RATE`, such as 2Mbps, with an Ensure that is repeated to raise them")
 	flags.BoolVar(&f.outage, "outage", false, "at the peak, kill a tenth of the edges and a steward machine, and cut one more edge off")
 	f.options.AddFlags(flags)
 	for _, name := range []string{"scenario", "edges", "links", "stewards", "rate", "duration", "hold", "skew", "faults", "short-ttl"} {
@@ -34,9 +40,19 @@ func (f *workloadFlags) register(cmd *cobra.Command) {
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("scenario", cobra.FixedCompletions(scenario.Names(), cobra.ShellCompDirectiveNoFileComp)))
 }
 
-// settleRetries checks how the clients are to retry. A caller that waits means to keep what it gets.
+// settleRetries checks how the clients are to ask and retry. A caller that waits means to keep what it gets.
 func (f *workloadFlags) settleRetries(cmd *cobra.Command) error {
-	switch {
+	if f.lowest != "" {
+		var err error
+		if f.habits.Lowest, err = topology.ParseCapacity(f.lowest); err != nil {
+			return usagef("--lowest: %w", err)
+		}
+	}
+	switch h := f.habits; {
+	case h.Hint < 0 || h.Hint >= policy.HintLife:
+		return usagef("--hint must be under %v, when a hint lapses, and not negative", policy.HintLife)
+	case h.TopologyWait < 0 || h.TopologyWait > call.MaxWait:
+		return usagef("--topology-wait is at most %v, and not negative", call.MaxWait)
 	case f.wait < 0 || f.wait > call.MaxWait:
 		return usagef("--wait is at most %v, and not negative", call.MaxWait)
 	case f.wait > 0 && f.retries == record.RetryNone:
@@ -49,6 +65,9 @@ func (f *workloadFlags) settleRetries(cmd *cobra.Command) error {
 
 func (f *workloadFlags) load() (*workload.Workload, error) {
 	w, err := f.open()
+	if err == nil && f.habits.TopologyWait > 0 {
+		w.Topology.Wait = f.habits.TopologyWait
+	}
 	if err != nil || !f.outage {
 		return w, err
 	}

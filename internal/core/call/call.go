@@ -43,6 +43,7 @@ const (
 	ListEvents               // After, Limit; with Wait, an answer that would be empty is held back for up to that long
 	Atomic                   // Parts; perhaps Wait
 	Ensure                   // Sequence, and the terms of a Reserve
+	Hint                     // ID, Path or Links, Rate; perhaps Class, Group, Owner
 )
 
 // Ticket pairs an answer with its request. The caller chooses it.
@@ -62,6 +63,7 @@ type Request struct {
 	Limit  int
 
 	Tenant unit.Tenant // The id, the group and the owner are this tenant's.
+	Caller string      // It names the token that gives a Hint.
 	Parts  []Request   // All of these take effect, in order, or none does.
 
 	Class      string // An empty class is the least important one.
@@ -70,6 +72,7 @@ type Request struct {
 	Note       Note   // The event of a Release repeats this.
 	AllTenants bool   // A listing shows every tenant, and not only the request's.
 	Stranded   bool   // A listing shows only stranded reservations.
+	Selective  bool   // The Wait is the topology's, which is not for a request that crosses a link known to be past the promised fill.
 	Owner      string
 	Options    []Option      // The best comes first.
 	Wait       time.Duration // The edge may repeat the request for this long while quota is on its way.

@@ -24,6 +24,15 @@ func (s *Seats) Fit(t unit.Tenant, more, of int, shared bool) bool {
 	return free > 0 && (!shared || Allows(s.held[t]+more-1, free))
 }
 
+// Left is how many more seats would Fit, one at a time.
+func (s *Seats) Left(t unit.Tenant, of int, shared bool) int {
+	free := of - s.taken
+	if shared {
+		free -= (free + s.held[t]) / 3
+	}
+	return max(free, 0)
+}
+
 // Add counts seats that a tenant takes, or gives up if the number is negative.
 func (s *Seats) Add(t unit.Tenant, seats int) {
 	if s.held == nil {

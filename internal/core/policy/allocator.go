@@ -58,6 +58,7 @@ func (a *Allocator) Hear(now unit.Mono, node unit.NodeID, sig Signal, used, quot
 	a.stirred = a.stirred || s.answer || s.recalled
 	s.live, s.recalled, s.polled, s.heardAt, s.fade = true, false, false, now, 1
 	s.need, s.wanted, s.boosted, s.unheard = 0, 0, 0, 0
+	s.hinted, s.hintCut, sig.Hints = 0, HintCut{}, saneHints(sig.Hints)
 	s.quota, s.used, s.signal = quota, min(sane(used), quota), sig
 	if unrenewed := max(sane(s.bounds.Unrenewed)-sane(sig.Want), 0); unrenewed != s.unrenewed {
 		s.unrenewed, a.stirred = unrenewed, true
@@ -110,6 +111,9 @@ func (a *Allocator) Allocate(now unit.Mono, b Books, sharers int, orders []Order
 		}
 		a.weighNeed(now, s)
 	}
+	for _, s := range a.queue {
+		a.weighHints(now, s)
+	}
 	a.refreshIfDue(now)
 	a.settle()
 	eased := wasFull && !l.full
@@ -142,13 +146,18 @@ func (a *Allocator) reappraise(s *edgeState, fade float64) {
 	}
 }
 
-// serve answers the queue from the pool: retries first, then whoever has most use for more.
+// serve answers the queue from the pool: retries first, then hints, then whoever has most use for more.
 // It returns how much the pool lacked.
 func (a *Allocator) serve() (short unit.Kbps) {
 	l := &a.link
 	for _, s := range a.queue {
 		if s.lacks() > 0 && l.pool > 0 {
 			a.tell(s, min(s.lacks(), l.pool), Quiet)
+		}
+	}
+	for _, s := range a.queue {
+		if s.hinted > 0 && s.lacksForHints() > 0 && l.pool > 0 {
+			a.tell(s, min(s.lacksForHints(), l.pool), Quiet)
 		}
 	}
 	if l.pool > 0 {
@@ -168,11 +177,11 @@ func (a *Allocator) serve() (short unit.Kbps) {
 		case s.misled(advice), s.underratesRoom(advice), l.sharers == 1 && s.spare() > advice.High: // Nobody else would recall it.
 			a.tell(s, 0, Quiet)
 		}
-		wanting := s.lacks() > 0 || a.starved(s, advice)
+		wanting := s.lacksForHints() > 0 || a.starved(s, advice)
 		if wanting {
 			short += advice.Low - s.spare()
 		}
-		if wanting || s.signal.Least > s.need-s.wanted || s.signal.Want > 0 || s.unrenewed > 0 { // room may yet turn up
+		if wanting || s.signal.Least > s.need-s.wanted || s.signal.Want > 0 || s.unrenewed > 0 || s.hintCut.Class > 0 { // room may yet turn up
 			s.queued, waiting = true, append(waiting, s)
 		}
 	}

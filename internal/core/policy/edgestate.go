@@ -35,6 +35,9 @@ type edgeState struct {
 	boosted   unit.Kbps // its boost, while that lasts
 	refused   bool      // its retries do not fit
 
+	hinted  unit.Kbps // what is being fetched or held for its hints
+	hintCut HintCut   // which of them that is for
+
 	waiting      bool // it lacks the slack for a retry that would fit
 	waitingSince unit.Mono
 
@@ -53,8 +56,11 @@ func (s *edgeState) slack() unit.Kbps { return s.quota - s.used }
 // lacks is how much more slack its retries are waiting for. It is negative if they have enough.
 func (s *edgeState) lacks() unit.Kbps { return s.need - s.slack() }
 
+// lacksForHints is that for its hints too.
+func (s *edgeState) lacksForHints() unit.Kbps { return s.lacks() + s.hinted }
+
 // spare is the slack that its band is about.
-func (s *edgeState) spare() unit.Kbps { return s.slack() - s.need - s.boosted }
+func (s *edgeState) spare() unit.Kbps { return s.slack() - s.need - s.hinted - s.boosted }
 
 func (s *edgeState) idle(now unit.Mono) time.Duration {
 	return now.Sub(s.heardAt) + s.signal.Idle.duration()
@@ -111,6 +117,14 @@ func (s *edgeState) outdated(all *traffic, l *linkState) bool {
 // misled reports whether what it was last told would make it give callers the wrong answer.
 func (s *edgeState) misled(now Advice) bool {
 	was := &s.told
+	if was.Hints.Class > now.Hints.Class || was.Hints.Class == now.Hints.Class && was.Hints.Part < now.Hints.Part {
+		return s.hinted > 0 || s.misledOfLink(now) // It would hand back what is now meant for its hints.
+	}
+	return s.misledOfLink(now)
+}
+
+func (s *edgeState) misledOfLink(now Advice) bool {
+	was := &s.told
 	return was.Full && !now.Full || was.Rationed && !now.Rationed || was.Shed > 0 && now.Shed == 0 || s.signal.Least > 0 && was.Refused != now.Refused
 }
 
@@ -130,6 +144,7 @@ type sums struct {
 	unheard    unit.Kbps // the part of that which is the quota of those who are awaited
 	needs      unit.Kbps
 	wants      unit.Kbps
+	hints      hintTally
 	unsaid     unit.Kbps
 	unanswered unit.Kbps // the part of that which an audit has asked about
 	boosts     unit.Kbps
@@ -155,6 +170,7 @@ func (t *sums) count(s *edgeState, sign unit.Kbps) {
 			t.untrusted += sign * s.used
 		}
 		t.wants += sign * s.wanted
+		t.hints.count(s, sign)
 		t.boosts += sign * s.boosted
 		t.unrenewed += sign * s.unrenewed
 		t.comfort += sign * s.comfort()

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"math"
 	"time"
 
 	"headroom/internal/core/unit"
@@ -38,6 +39,7 @@ type Estimator struct {
 	unreviewed      bool      // the advice has had no Review yet
 	turns           turns
 	holds           holds
+	hints           *hints // nil until it has had one
 	want, wantLeast unit.Kbps
 
 	told     Signal
@@ -115,6 +117,17 @@ func (e *Estimator) NoRoom(now unit.Mono, rate unit.Kbps) bool {
 // PastPromise reports whether the link seems to be past the promised fill, now that this edge uses so much.
 func (e *Estimator) PastPromise(used unit.Kbps) bool {
 	return e.advice.TooLarge > 0 && used-e.toldUsed > e.advice.Promised
+}
+
+// SurelyPast is PastPromise, by a margin that allows for what the other edges may have freed since the steward's word.
+func (e *Estimator) SurelyPast(now unit.Mono, used unit.Kbps) bool {
+	a := &e.advice
+	if a.Full { // The steward will say when that ends.
+		return true
+	}
+	freed := float64(a.Turnover) * (now.Sub(e.advisedAt) + e.refillTime()).Seconds()
+	swing := math.Sqrt(2 * freed * float64(e.told.Sizes.Large))
+	return now.Sub(e.advisedAt) < stale && e.PastPromise(used-kbps(sureSwings*swing))
 }
 
 // Admitted notes that a request was taken from slack.
@@ -235,7 +248,8 @@ func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 	e.used = used
 	unclaimed, next := e.holds.expire(now)
 	m := Move{Next: min(next, e.sizes.age(now), e.reviewDraws(now, unclaimed))}
-	a, spare, unreported := &e.advice, slack-e.kept(), used-e.toldUsed
+	hinted, toldHinted := e.hinted()
+	a, spare, unreported := &e.advice, slack-e.kept()-hinted, used-e.toldUsed
 	if until := e.gaps.last.Add(a.Linger.duration()); a.Boost > 0 && now < until {
 		spare, m.Next = spare-a.Boost, min(m.Next, until)
 	}
@@ -255,9 +269,11 @@ func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 	}
 	a.Trim, e.unreviewed = false, false
 
-	if e.told.Need > 0 && e.holds.total == 0 && unreported > a.High+e.told.Sizes.Mean/2 {
-		m.Send = Quiet // a retry has taken what the steward still thinks is free
+	if (e.told.Need > 0 || toldHinted > 0) && e.holds.total == 0 && unreported > a.High+e.told.Sizes.Mean/2 {
+		m.Send = Quiet // a retry or a hinted request has taken what the steward still thinks is free
 	}
+	forHints, next := e.reviewHints(now)
+	m.Send, m.Next, e.news = max(m.Send, min(forHints, Quiet)), min(m.Next, next), e.news || forHints == Urgent
 	e.news = e.news || e.told.Trusted && !e.Trusted || e.told.Sizes.Peak > 2*e.sizes.peak // its band may now be too high
 	e.news = e.news || now < e.OffPathUntil && !e.told.OffPath                            // or too low
 	// Where slack is scarce it goes by rate, so the steward should hear of a new one before the next request.
@@ -268,7 +284,8 @@ func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 	}
 	// A steward that knows slack to be low sends more as soon as it can, so an edge asks again
 	// only when it has used more: any more after an answer, or half of what it had before one.
-	if e.news || spare < a.Low && unreported > 0 && (!e.asking || unreported >= spare) {
+	// A hint counts as use that has begun early.
+	if spent := unreported + hinted - toldHinted; e.news || spare < a.Low && spent > 0 && (!e.asking || spent >= spare) {
 		m.Send, e.news = Urgent, false
 		if !e.asking {
 			e.asking, e.askedAt, e.askedUse = true, now, used
@@ -319,6 +336,7 @@ func (e *Estimator) Signal(now unit.Mono, used unit.Kbps) Signal {
 		Want:      e.want,
 		WantLeast: e.wantLeast,
 		OffPath:   now < e.OffPathUntil,
+		Hints:     e.hints.tell(),
 	}
 	if e.Sole {
 		if e.draws.steady == nil {

@@ -50,7 +50,7 @@ func (a *Allocator) settle() {
 	l := &a.link
 	a.settleFull()
 
-	budget := kbps(float64(min(l.free-a.needs-a.boosts-max(a.loanable()-l.lendable, 0), a.leanSlack())) * a.dealtShare())
+	budget := kbps(float64(min(l.free-a.needs-a.hints.total-a.boosts-max(a.loanable()-l.lendable, 0), a.leanSlack())) * a.dealtShare())
 	free := l.freeShare()
 	l.cost = messageCost * math.Pow(fullMessageCost/messageCost, between(free, fullEnds, sheddingBegins))
 	// On a tight link, capacity in the pool admits nobody. On a roomy one it serves a surge or a
@@ -78,7 +78,7 @@ func (a *Allocator) advise(s *edgeState) Advice {
 	l := &a.link
 	advice := Advice{
 		Boost: a.boostFor(s), Linger: micros(s.boost.linger), Retain: micros(s.retain),
-		Declined: s.need < sane(s.signal.Need)+sane(s.signal.Want), Served: s.need,
+		Declined: s.need < sane(s.signal.Need)+sane(s.signal.Want), Served: s.need, Hints: s.hintCut,
 		TooLarge: min(a.roomFor(s), l.free) + a.hopeFor(s) + 1, Promised: l.free + l.hoped - kbps(passed*float64(l.capacity)), Turnover: a.turnover, Trip: micros(a.trip),
 		Scarce:  !l.brimming && l.sharers > 1 && float64(l.free) < scarceRequests*s.demand.large*float64(l.sharers),
 		Refused: s.refused, Full: l.full, Rationed: l.rationed, Shed: l.toll,

@@ -77,6 +77,17 @@ func (m *market) change(by level) {
 	}
 }
 
+// above sums the segments that are worth more than a grade.
+func (m *market) above(g grade) (sum unit.Kbps) {
+	for _, l := range m.levels {
+		if l.grade <= g {
+			break
+		}
+		sum += l.wanted
+	}
+	return sum
+}
+
 // clear finds the price at which segments, width and buffer use up the budget.
 func (m *market) clear(budget unit.Kbps, s stakes) price {
 	scale, left := math.Cbrt(3*s.message), float64(budget)

@@ -37,6 +37,7 @@ type Signal struct {
 	WantLeast unit.Kbps `pb:"13"` // the smallest part of that which is of use
 	Draws     Draws     `pb:"14" since:"7"`
 	OffPath   bool      `pb:"15" since:"7"` // some of its demand lies on no whole path, so the other links of its paths do not bound it
+	Hints     []Hinted  `pb:"16" since:"8"` // the requests that it has been told to expect, the best class first
 }
 
 // Draws is how much slack the demand at a link's only sharer can take before a refill comes.
@@ -84,8 +85,9 @@ type Advice struct {
 	Floor  unit.Kbps `pb:"19"` // hand back no quota below this, whatever has been freed since the report
 
 	// These say which needs stand. A recall takes the slack that the edge keeps for any others.
-	Declined bool      `pb:"8"` // the steward is not serving all of the Need and Want that it has heard
-	Served   unit.Kbps `pb:"9"` // it is serving this much of them
+	Declined bool      `pb:"8"`            // the steward is not serving all of the Need and Want that it has heard
+	Served   unit.Kbps `pb:"9"`            // it is serving this much of them
+	Hints    HintCut   `pb:"20" since:"8"` // it is serving these of the edge's hints
 
 	// These give the state of the link.
 	TooLarge unit.Kbps `pb:"10"` // so much would not fit beside the other edges' wants; never zero

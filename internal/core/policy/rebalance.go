@@ -46,6 +46,7 @@ func (a *Allocator) refreshIfDue(now unit.Mono) {
 			a.reappraise(s, fade)
 		}
 		a.weighNeed(now, s)
+		a.weighHints(now, s)
 	}
 }
 
@@ -57,12 +58,12 @@ func (a *Allocator) rebalanceIfDue(now unit.Mono, short unit.Kbps, due bool) uni
 	a.lowPool = min(a.lowPool, l.pool)
 	low := short > 0 || l.pool < l.reserve/4
 	grown := l.pool > l.reserve && l.pool-a.lowPool > max(l.free/8, a.common.Mean/2)
-	fat := l.free + l.lendable - l.pool - a.needs - a.boosts - a.loanable() - a.leanSlack()
+	fat := l.free + l.lendable - l.pool - a.needs - a.hints.total - a.boosts - a.loanable() - a.leanSlack()
 	a.due = a.due || due || low || fat > 0 || grown || a.audit || a.glutted
 	if a.due && now >= a.nextPass {
 		a.unasked = 0
 		if low || fat > 0 {
-			a.recall(max(short+l.reserve-l.pool, fat))
+			a.recall(now, max(short+l.reserve-l.pool, fat))
 		}
 		if a.audit || a.polling {
 			a.poll(now)
@@ -93,9 +94,9 @@ func (a *Allocator) volunteer(s *edgeState, grant unit.Kbps, send Urgency) {
 	}
 }
 
-// recall asks for the given amount, from as few edges as will do. Only a retry is worth crumbs.
-func (a *Allocator) recall(amount unit.Kbps) {
-	a.findDonors(slices.ContainsFunc(a.queue, func(s *edgeState) bool { return s.lacks() > 0 }))
+// recall asks for the given amount, from as few edges as will do. Only a retry or a hint is worth crumbs.
+func (a *Allocator) recall(now unit.Mono, amount unit.Kbps) {
+	a.findDonors(now, slices.ContainsFunc(a.queue, func(s *edgeState) bool { return s.lacksForHints() > 0 }))
 	slices.SortStableFunc(a.donors, func(x, y donor) int { return cmp.Compare(y.excess, x.excess) })
 	for _, d := range a.donors {
 		if d.edge.recalled {
@@ -111,9 +112,10 @@ func (a *Allocator) recall(amount unit.Kbps) {
 }
 
 // findDonors lists the edges that hold more than they should.
-func (a *Allocator) findDonors(crumbs bool) {
+func (a *Allocator) findDonors(now unit.Mono, crumbs bool) {
 	a.donors = a.donors[:0]
 	for _, s := range a.edges {
+		a.weighHints(now, s)
 		a.setBoosted(s, min(s.boosted, a.boostFor(s)))
 		if !s.live || s.spare() <= 0 {
 			continue

@@ -82,6 +82,22 @@ const (
 	pipelined    = 4                      // With more, the next ask waits for an answer.
 )
 
+// A link is surely past the promised fill if it was so by this many standard deviations of what has happened since.
+const sureSwings = 2
+
+// Hints.
+const (
+	hintStep   = 20 * time.Millisecond // A caller's table tells ages so far apart.
+	hintMemory = 256                   // It is halved after so many hints.
+	hintPrior  = 0.25                  // What is assumed of a new caller counts for so many.
+	// Classes of worth lie so many times apart. The lowest prevents so many false rejects a second with each kbps.
+	hintClassRatio, leastHintWorth = 4, 1e-9
+	// A hint counts for so many times its worth, since the slack that it takes is also valued for requests that will have hints.
+	hintBias = 2
+	// One that stands for fewer requests a second is unlikely. All of those together get this share of what no edge needs.
+	likelyHint, unlikelyShare = 1, 0.25
+)
+
 // Refills and the age of news.
 const (
 	firstRefill    = 10 * time.Millisecond // This stands in until one has been measured.

@@ -135,6 +135,7 @@ type Edge struct {
 
 	Tenants []Tenant `pb:"47" since:"6"` // Sorted by id, so the default tenant comes first.
 	Lapsed  uint64   `pb:"60" since:"6"` // So many reservations have expired after their last Extend was refused.
+	Hints   Hints    `pb:"61" since:"8"`
 }
 
 // Overdue is the reservations that keep their room past their expiries, because no stopwatch measured a gap in their ttls.

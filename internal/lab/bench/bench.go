@@ -30,6 +30,7 @@ type Config struct {
 	Ensure    bool // The clients admit and renew with Ensure.
 	Retries   record.RetryMode
 	Wait      time.Duration // see record.Header
+	record.Habits
 
 	// Only lists the edges whose clients run here. Nil means all.
 	Only []unit.NodeID
@@ -106,7 +107,7 @@ func New(ctx context.Context, cfg Config) (*Bench, error) {
 	b := &Bench{cfg: cfg, ids: newIDMaker(), edges: make([]*edge, len(w.Topology.Nodes())), cancel: cancel, zero: time.Now()}
 	b.rec.Header = record.HeaderOf(w)
 	b.rec.Source, b.rec.Retries, b.rec.ReadBack = "real processes, transport "+string(cfg.Transport), cfg.Retries, true
-	b.rec.Wait, b.refusals = cfg.Wait, judge.NewRefusals(&b.rec.Network)
+	b.rec.Wait, b.rec.Habits, b.refusals = cfg.Wait, cfg.Habits, judge.NewRefusals(&b.rec.Network)
 	err := b.connect(connCtx)
 	if err == nil {
 		err = b.loadRows(ctx)

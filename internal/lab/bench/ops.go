@@ -41,14 +41,23 @@ func (m idMaker) request(id string) (uint32, bool) {
 	return uint32(n), ours && err == nil
 }
 
-func (b *Bench) reserveOp(i uint32) *v1.Operation {
-	c := b.rec.Reserve(i, b.ids.id(i))
+func (b *Bench) reserveOp(i uint32) *v1.Operation { return b.opFor(b.rec.Reserve(i, b.ids.id(i))) }
+
+func (b *Bench) hintOp(i uint32) *v1.Operation {
+	c := b.rec.HintFor(&b.rec.Requests[i], b.ids.id(i))
+	return &v1.Operation{Call: &v1.Operation_Hint{Hint: &v1.HintRequest{Id: c.ID, Path: c.Path, Kbps: uint32(c.Rate), Class: c.Class, Group: c.Group}}}
+}
+
+// opFor takes a Reserve or an Ensure.
+func (b *Bench) opFor(c call.Request) *v1.Operation {
 	r := &v1.ReserveRequest{Id: c.ID, Path: c.Path, Kbps: uint32(c.Rate), Ttl: durationpb.New(c.TTL), Class: c.Class, Group: c.Group, Owner: c.Owner}
 	for _, o := range c.Options {
 		r.Options = append(r.Options, &v1.Option{Path: o.Path, Kbps: uint32(o.Rate)})
 	}
-	r.Wait = durationpb.New(c.Wait) // Even zero is given, or the topology's wait would hide the first decision.
-	if b.cfg.Ensure {
+	if !c.Selective {
+		r.Wait = durationpb.New(c.Wait) // Even zero is given, or the topology's wait would hide the first decision.
+	}
+	if b.cfg.Ensure || c.Op == call.Ensure {
 		return ensureOp(r, admitSequence)
 	}
 	return &v1.Operation{Call: &v1.Operation_Reserve{Reserve: r}}

@@ -56,12 +56,18 @@ func (b *Bench) play(ctx context.Context) error {
 // the trace is over and nothing is outstanding, or the edges have had long enough.
 func (b *Bench) pace(ctx context.Context, next int) {
 	const glance = 100 * time.Millisecond // at ctx, and at whether all is done
-	requests := b.rec.Requests
+	requests, unhinted := b.rec.Requests, next
+	if b.cfg.Hint == 0 {
+		unhinted = len(requests)
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	defer func() { b.alarm = nil }()
 	for ctx.Err() == nil {
 		now := b.now()
+		for ; unhinted < len(requests) && requests[unhinted].Due-b.cfg.Hint <= now; unhinted++ {
+			b.edgeOf(&requests[unhinted]).submit(b.hintOp(uint32(unhinted)), func(*v1.Result) {})
+		}
 		for ; next < len(requests) && requests[next].Due <= now; next++ {
 			b.reserve(now, uint32(next))
 		}
@@ -78,6 +84,9 @@ func (b *Bench) pace(ctx context.Context, next int) {
 			latest = min(latest, requests[next].Due)
 		} else if over := now - b.rec.Duration; over >= 0 && b.idle() || over > patience && b.inFlight == 0 || over > 3*giveUp {
 			return
+		}
+		if unhinted < len(requests) {
+			latest = min(latest, requests[unhinted].Due-b.cfg.Hint)
 		}
 		if b.loose.next() <= now {
 			latest = now
@@ -148,6 +157,11 @@ func (b *Bench) reserve(now time.Duration, i uint32) {
 func (b *Bench) afterLastAnswer(now time.Duration, i uint32) {
 	r := &b.rec.Requests[i]
 	b.meter.began(r, b.onFocus)
+	if b.rec.WantsRaise(i, now) {
+		b.send(b.edgeOf(r), b.opFor(b.rec.Raise(i, b.ids.id(i))), func(now time.Duration, result *v1.Result) {
+			b.rec.NoteRaise(i, now, b.reply(r, result))
+		})
+	}
 	release := r.ReleaseDue(now, b.cfg.Retries)
 	if release <= max(now, b.rec.Duration) {
 		b.schedule(b.now(), task{release, i, releaseTask})

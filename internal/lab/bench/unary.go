@@ -97,6 +97,8 @@ func resultOf(response proto.Message, err error) *v1.Result {
 			return &v1.Result{Result: &v1.Result_Admitted{Admitted: r.GetAdmitted()}}
 		}
 		return &v1.Result{Result: &v1.Result_Rejected{Rejected: r.GetRejected()}}
+	case *v1.HintResponse:
+		return &v1.Result{Result: &v1.Result_Hinted{Hinted: r}}
 	case *v1.GetResponse:
 		return &v1.Result{Result: &v1.Result_Reservation{Reservation: r.GetReservation()}}
 	}
@@ -121,6 +123,8 @@ func (e *endpoint) callGRPC(ctx context.Context, op *v1.Operation) (proto.Messag
 		return e.client.Admission.Modify(ctx, op.GetModify())
 	case op.GetRelease() != nil:
 		return e.client.Admission.Release(ctx, op.GetRelease())
+	case op.GetHint() != nil:
+		return e.client.Admission.Hint(ctx, op.GetHint())
 	}
 	return e.client.Admission.Get(ctx, op.GetGet())
 }
@@ -141,6 +145,8 @@ func (e *endpoint) callJSON(ctx context.Context, op *v1.Operation) (proto.Messag
 		return e.post(ctx, v1.AdmissionService_Modify_FullMethodName, op.GetModify(), new(v1.ModifyResponse))
 	case op.GetRelease() != nil:
 		return e.post(ctx, v1.AdmissionService_Release_FullMethodName, op.GetRelease(), new(v1.ReleaseResponse))
+	case op.GetHint() != nil:
+		return e.post(ctx, v1.AdmissionService_Hint_FullMethodName, op.GetHint(), new(v1.HintResponse))
 	}
 	return e.post(ctx, v1.AdmissionService_Get_FullMethodName, op.GetGet(), new(v1.GetResponse))
 }

@@ -20,6 +20,7 @@ type tally struct {
 	*trial
 	latency  *latencies
 	retried  Histogram            // until the second answer
+	raised   Histogram            // from the admit
 	bySecond map[edgeSecond]int64 // false rejects
 	falseAt  []time.Duration      // when each false reject was due
 	notThin  []time.Duration      // the same, without thin links
@@ -44,6 +45,7 @@ func (t *trial) countAnswers() *latencies {
 	t.res.FalseRejects.SettledTime = seconds(t.history.settledTime(t.Duration))
 	y.latency.report(t.res, t.hot)
 	t.res.Retries.Latency = y.retried.Summary()
+	y.noteHabits()
 	y.findWorstSecond()
 	y.timeEvents()
 	for _, e := range t.res.PerEdge {
@@ -55,6 +57,19 @@ func (t *trial) countAnswers() *latencies {
 		}
 	}
 	return y.latency
+}
+
+func (y *tally) noteHabits() {
+	h := &y.res.Habits
+	h.Hint, h.TopologyWait, h.Lowest = millis(y.Hint), millis(y.TopologyWait), y.Lowest
+	if h.Raised.N > 0 {
+		h.RaiseTime = y.raised.Summary()
+	}
+	for _, part := range y.Parts {
+		if part.Waited > 0 {
+			h.Waited = Ratio{h.Waited.N + part.Waited, y.res.Answers.Requests}
+		}
+	}
 }
 
 func (s *Standing) add(placed, idealPlaced bool) {
@@ -118,6 +133,11 @@ func (y *tally) add(r *record.Request, u uncalled) {
 	if r.Admitted != record.Never && y.Options(r) > 1 {
 		res.Fallbacks.Taken.count(r.Option > 0)
 		res.Fallbacks.False.count(u.fallback)
+	}
+	if y.Adapts(r) && r.Option > 0 {
+		if res.Habits.Raised.count(r.RaiseMicros > 0); r.RaiseMicros > 0 {
+			y.raised.Add(r.Raised() - r.Admitted)
+		}
 	}
 	rescued := r.Retried && r.Last == call.OK
 	if r.Retried {

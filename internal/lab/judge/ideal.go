@@ -104,7 +104,7 @@ func (t *trial) replayIdeal() {
 	f, n := t.newFills(), len(t.Requests)
 	t.idealAdmit = make([]bool, n)
 	b := &broker{
-		trial: t, fills: f, simple: len(t.Terms)+len(t.fibre.events) == 0, placed: make([]record.Placement, n), live: make([]bool, n),
+		trial: t, fills: f, simple: !t.hasTerms() && len(t.fibre.events) == 0, placed: make([]record.Placement, n), live: make([]bool, n),
 		down: make([]bool, len(t.net.Links)), events: t.fibre.events,
 	}
 	start := func(i int) step {

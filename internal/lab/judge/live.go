@@ -66,7 +66,24 @@ func (t *trial) stays(to []stay, i uint32, lean int) []stay {
 		}
 	}
 	stayUntil(end, on)
+	if r.RaiseMicros > 0 {
+		return withRaise(to, r.Raised()+margin, r.Rate)
+	}
 	return to
+}
+
+// withRaise gives one request's stays a higher rate from some time on.
+func withRaise(stays []stay, at time.Duration, rate unit.Kbps) []stay {
+	for i := 0; i < len(stays); i++ {
+		switch s := stays[i]; {
+		case s.from >= at:
+			stays[i].rate = rate
+		case s.until > at:
+			stays[i].until, s.from = at, at
+			stays = slices.Insert(stays, i+1, s)
+		}
+	}
+	return stays
 }
 
 // looks appends the instants at which a request of the run proper was rejected.
@@ -138,6 +155,9 @@ type uncalled struct {
 	fallback    bool // an admit of a lesser option
 }
 
+// hasTerms reports whether any request is more than a path and a rate.
+func (t *trial) hasTerms() bool { return len(t.Terms) > 0 || t.Lowest > 0 }
+
 // anyOpen reports whether one of a request's best few options has room, on links that are under 95% live.
 func (t *trial) anyOpen(f *fills, s step, few int) bool {
 	r := &t.Requests[s.request]
@@ -163,7 +183,7 @@ func (t *trial) replayActual() {
 		p.reach(s.at)
 		r, u := &t.Requests[s.request], &t.uncalled[s.request]
 		if s.rate != 0 {
-			if len(t.Terms) > 0 && s.rate > 0 && r.Option > 0 && s.at == r.Admitted && !r.Standing() {
+			if t.hasTerms() && s.rate > 0 && r.Option > 0 && s.at == r.Admitted && !r.Standing() {
 				u.fallback = t.anyOpen(f, s, int(r.Option))
 			}
 			t.apply(f, s)

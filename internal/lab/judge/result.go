@@ -3,6 +3,7 @@ package judge
 import (
 	"time"
 
+	"headroom/internal/core/unit"
 	"headroom/internal/lab/record"
 )
 
@@ -18,6 +19,7 @@ type Result struct {
 	Links    int     `json:"links"`
 	Thin     int     `json:"thin_links"`
 	Duration Seconds `json:"duration_s"`
+	Habits   Habits  `json:"habits,omitzero"`
 
 	Standing     Standing     `json:"standing"`
 	Answers      Answers      `json:"answers"`
@@ -164,6 +166,16 @@ type Fallbacks struct {
 	Taken Ratio `json:"taken"`
 	False Ratio `json:"false"` // a better option had room, on links that were under 95% live
 	Ideal Ratio `json:"ideal"`
+}
+
+// Habits is what callers did to be rejected less often. With any of it, the false rejects are not the headline's.
+type Habits struct {
+	Hint         Millis    `json:"hint_ms,omitempty"`
+	TopologyWait Millis    `json:"topology_wait_ms,omitempty"`
+	Waited       Ratio     `json:"waited,omitzero"` // Only the simulator can tell.
+	Lowest       unit.Kbps `json:"lowest_kbps,omitempty"`
+	Raised       Ratio     `json:"raised,omitzero"`     // of those that started low
+	RaiseTime    Latency   `json:"raise_time,omitzero"` // from the admit
 }
 
 // Class is one class's odds of admission on the first answer.

@@ -35,8 +35,15 @@ func (r *Record) Reserve(i uint32, id string) call.Request {
 	for _, f := range terms.Fallbacks {
 		c.Options = append(c.Options, call.Option{Path: f.Path, Rate: f.Rate})
 	}
-	if q.Retried && !q.Standing() {
+	if r.Adapts(q) {
+		c.Op, c.Sequence, c.Options = call.Ensure, 1, []call.Option{{Rate: q.Rate}, {Rate: r.Lowest}}
+	}
+	switch {
+	case q.Standing():
+	case q.Retried:
 		c.Wait = r.Wait
+	case r.TopologyWait > 0:
+		c.Wait, c.Selective = r.TopologyWait, true
 	}
 	return c
 }
@@ -67,8 +74,7 @@ func (r *Record) NoteRead(i uint32, sent, answered time.Duration, a *call.Answer
 	q, found := &r.Requests[i], &a.Reservation
 	read := Read{Sent: sent, Answered: answered, Request: i, Outcome: a.Outcome, Unconfirmed: found.Unconfirmed}
 	if terms := r.Terms.At(q.Terms); a.Outcome == call.OK {
-		_, rate := r.Held(q)
-		read.Altered = found.Rate != rate || r.Network.classOf(found.Class) != r.Network.classOf(terms.Class) || found.Group != terms.Group || found.Owner != r.ownerOf(i)
+		read.Altered = !r.mayHold(q, sent, found.Rate) || r.Network.classOf(found.Class) != r.Network.classOf(terms.Class) || found.Group != terms.Group || found.Owner != r.ownerOf(i)
 	}
 	r.Reads = append(r.Reads, read)
 }

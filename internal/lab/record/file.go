@@ -15,10 +15,10 @@ import (
 // A file is the line magic, then gzip of: a line of JSON with the header and the numbers of
 // rows, then the requests, reads, moves and refusals as varints. A changed layout takes a new version.
 // Version 1 lacks Event.Own, Part.Machine, and a sample's Leading and Timings. Version 2 lacks
-// moves, refusals, and a request's fields from Terms on.
+// moves, refusals, and a request's fields from Terms on. Version 3 lacks RaiseMicros.
 const (
 	magic   = "headroom record "
-	version = 3
+	version = 4
 )
 
 // Limits on a record.
@@ -165,6 +165,9 @@ func (c *codec) request(r *Request) {
 	number(c, &r.Option)
 	c.flag(&r.Protected)
 	number(c, &r.Notes)
+	if c.version >= 4 {
+		number(c, &r.RaiseMicros)
+	}
 }
 
 func (c *codec) move(m *Move) {

@@ -31,7 +31,7 @@ func (m *Merger) Add(part *Record) error {
 	}
 	w := &m.whole
 	switch {
-	case part.Name != w.Name || part.Duration != w.Duration || part.Retries != w.Retries || part.Wait != w.Wait,
+	case part.Name != w.Name || part.Duration != w.Duration || part.Retries != w.Retries || part.Wait != w.Wait || part.Habits != w.Habits,
 		!reflect.DeepEqual(part.Network, w.Network) || !reflect.DeepEqual(part.Terms, w.Terms):
 		return errors.New("its workload or options differ from the first part's")
 	case part.Start != w.Start:

@@ -9,12 +9,20 @@ import (
 )
 
 // Options counts a request's options, of which its own path and rate are the first.
-func (h *Header) Options(r *Request) int { return 1 + len(h.Terms.At(r.Terms).Fallbacks) }
+func (h *Header) Options(r *Request) int {
+	if h.Adapts(r) {
+		return 2
+	}
+	return 1 + len(h.Terms.At(r.Terms).Fallbacks)
+}
 
 // Option returns the path and rate of one of a request's options.
 func (h *Header) Option(r *Request, n int) (PathID, unit.Kbps) {
 	if n == 0 {
 		return r.Path, r.Rate
+	}
+	if h.Adapts(r) {
+		return r.Path, h.Lowest
 	}
 	path, f := r.Path, h.Terms.At(r.Terms).Fallbacks[n-1]
 	if f.Path != "" {

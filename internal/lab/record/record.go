@@ -42,6 +42,8 @@ type Header struct {
 	// carries one, since an answer that has waited would not show the edge's first decision.
 	Wait time.Duration `json:",omitempty"`
 
+	Habits
+
 	// ReadBack says that the clients set out to read every live reservation at the end.
 	// Without it, nothing is known about lost or revived ones, and the report says so.
 	ReadBack bool
@@ -64,6 +66,7 @@ type Part struct {
 	// Followed lists the edges whose events the clients read from the first to the last.
 	Followed []unit.NodeID `json:",omitempty"`
 	Renewals int64         `json:",omitempty"` // Extend calls that succeeded
+	Waited   int64         `json:",omitempty"` // First tries that the edge kept waiting, which only the simulator can tell.
 
 	Machine []MachineSample `json:",omitempty"` // in order of time
 }

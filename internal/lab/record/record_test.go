@@ -97,7 +97,7 @@ func TestBadFilesAreRefused(t *testing.T) {
 	flipped[len(file)-30] ^= 1
 	for want, file := range map[string][]byte{
 		"not a record":     []byte("at_ms,edge\n"),
-		"version 4":        bytes.Replace(file, []byte("record 3"), []byte("record 4"), 1),
+		"version 5":        bytes.Replace(file, []byte("record 4"), []byte("record 5"), 1),
 		"damaged":          flipped,
 		"unknown path":     changed(func(r *Record) { r.Requests[3].Path = 1000 }),
 		"unknown terms":    changed(func(r *Record) { r.Requests[3].Terms = 2 }),

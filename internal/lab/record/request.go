@@ -65,6 +65,7 @@ type Request struct {
 	Path        PathID // of its first option
 	Terms       workload.TermsID
 	RetryMicros uint32      // from the first answer until the retry's
+	RaiseMicros uint32      // from the admit until it was raised to its first option; zero if it never was
 	Link        unit.LinkID // that the first answer's rejection named
 	First       call.Outcome
 	Reason      call.Reason  // of the first answer

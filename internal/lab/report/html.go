@@ -24,7 +24,7 @@ func HTML(w io.Writer, res *judge.Result) error {
 		"Result": res, "Headline": headline(res), "Verdict": verdict(res), "Upgrade": upgrade(res),
 		"Sections": summarise(res, linksShown, len(res.PerLink)), "Plots": drawn,
 		"Tiles": []line{
-			{"false rejects in the whole run", perMillion(res.FalseRejects.Whole.All)},
+			{"false rejects in the whole run" + withHabits(res.Habits), perMillion(res.FalseRejects.Whole.All)},
 			{"p99 latency across the fleet", formatMillis(res.Latency.Fleet.P99)},
 			{"peak fill of " + res.Focus.Link, percent(res.Focus.PeakFill)},
 			{"of the ideal broker's bandwidth", percent(res.Ideal.Carried)},

@@ -99,8 +99,25 @@ func safety(res *judge.Result) section {
 	return s
 }
 
+// withHabits marks a count of false rejects that must not pass for the headline.
+func withHabits(h judge.Habits) (text string) {
+	if h.Hint > 0 {
+		text += fmt.Sprintf(", with hints %g ms ahead", h.Hint)
+	}
+	if h.TopologyWait > 0 {
+		text += fmt.Sprintf(", with a wait of %g ms in the topology", h.TopologyWait)
+	}
+	if h.Lowest > 0 {
+		text += fmt.Sprintf(", with a lowest option of %s kbps", Count(int64(h.Lowest)))
+	}
+	return text
+}
+
 func falseRejects(res *judge.Result) section {
-	s, f := section{Title: "False rejects"}, res.FalseRejects
+	s, f := section{Title: "False rejects" + withHabits(res.Habits)}, res.FalseRejects
+	if withHabits(res.Habits) != "" {
+		s.add("of plain callers", "not measured; the same run without that gives the headline")
+	}
 	window := func(label string, w judge.Window) {
 		if w.Thin.N == 0 {
 			s.add(label, "%s", perMillion(w.All))
@@ -125,6 +142,12 @@ func falseRejects(res *judge.Result) section {
 	}
 	if b := res.Fallbacks; b.Taken.Of > 0 {
 		s.add("needless fallbacks", "%s", perMillion(b.False))
+	}
+	if h := res.Habits; h.Waited.N > 0 {
+		s.add("first tries that waited", "%s", outOf(h.Waited))
+	}
+	if h := res.Habits; h.Raised.N > 0 {
+		s.add("raised from the lowest", "%s: %s", outOf(h.Raised), latency(h.RaiseTime))
 	}
 	return s
 }

@@ -56,6 +56,7 @@ func nameTenant(r *call.Request, name string, given bool) {
 
 // confine holds a request to what the caller may see. It returns the refusal of one that names another's tenant, and otherwise nil.
 func (c *caller) confine(r *call.Request) *call.Answer {
+	r.Caller = c.Name
 	switch named := r.Tenant; {
 	case r.AllTenants:
 		r.Tenant, r.AllTenants = c.Tenant, c.SeesAll() && isListing(r.Op)

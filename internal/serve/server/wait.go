@@ -14,6 +14,6 @@ const waitNotGiven time.Duration = -1
 // and orders the rest of its batch.
 func (a *admission) defaultWait(r *call.Request) {
 	if r.Wait == waitNotGiven {
-		r.Wait = a.backend.Plan().Wait
+		r.Wait, r.Selective = a.backend.Plan().Wait, true
 	}
 }

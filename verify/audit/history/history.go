@@ -29,6 +29,7 @@ const (
 	Modify  Call = "Modify"
 	Get     Call = "Get"
 	List    Call = "List"
+	Hint    Call = "Hint"
 )
 
 // Outcome is what came back.
@@ -47,6 +48,7 @@ const (
 	Invalid   Outcome = "invalid_argument"
 	Denied    Outcome = "permission_denied"
 	Stranger  Outcome = "unauthenticated"
+	Hinted    Outcome = "hinted"
 	Shed      Outcome = "resource_exhausted"
 	Uncertain Outcome = "uncertain" // unavailable or unanswered: it may take effect at any later time
 	Unsent    Outcome = "unsent"    // there was no connection, so it never left the client
@@ -94,6 +96,7 @@ type Op struct {
 	Repeat   bool          // that repeat, which does not wait
 	Intrudes bool          // sent with another tenant's token, and naming the id's tenant
 	LastHop  bool          // a Reserve that names only the last link of its path, which is no path by itself
+	Foretold bool          // a Reserve whose Hint was answered
 	Gateway  string        // the one that it went through, if any
 	Bundle   string        // names the ids that are only ever changed together and alike; those sent at once were one batch
 	Atomic   bool          // that batch was atomic
@@ -120,7 +123,7 @@ func (o Op) Starting() bool { return o.Call == Reserve && o.Reason == CatchingUp
 
 // Decided reports whether the edge answered from its book.
 func (o Op) Decided() bool {
-	return !o.Starting() && o.Outcome != Uncertain && o.Outcome != Unsent && o.Outcome != Shed && o.Outcome != Invalid && o.Outcome != Denied && o.Outcome != Stranger
+	return !o.Starting() && o.Outcome != Uncertain && o.Outcome != Unsent && o.Outcome != Hinted && o.Outcome != Shed && o.Outcome != Invalid && o.Outcome != Denied && o.Outcome != Stranger
 }
 
 // Choices are the terms that the call would accept, best first.

@@ -93,6 +93,8 @@ func (c caller) request(op history.Op) *pb.Operation {
 			extend.Until = &pb.ExtendRequest_ExpiresAt{ExpiresAt: timestamppb.New(c.start.Add(op.Until))}
 		}
 		return &pb.Operation{Call: &pb.Operation_Extend{Extend: extend}}
+	case history.Hint:
+		return &pb.Operation{Call: &pb.Operation_Hint{Hint: &pb.HintRequest{Id: id, Path: op.Asked.Path, Kbps: kbps, Group: group, Class: op.Tags.Class, Owner: op.Tags.Owner}}}
 	case history.Release:
 		return &pb.Operation{Call: &pb.Operation_Release{Release: &pb.ReleaseRequest{Id: id, Tenant: victim}}}
 	default:
@@ -125,6 +127,8 @@ func (c caller) read(op *history.Op, result *pb.Result, err error) {
 		if op.Reason == history.OverLimit {
 			op.Limit = result.GetRejected().GetLimit().String()
 		}
+	case result.GetHinted() != nil:
+		op.Outcome = history.Hinted
 	case result.GetReleased() != nil:
 		op.Outcome = history.Released
 	default:

@@ -120,6 +120,9 @@ func (c *conn) unary(ctx context.Context, op *pb.Operation) (*pb.Result, error) 
 	switch call := op.GetCall().(type) {
 	case *pb.Operation_Reserve:
 		return decided(c.admission.Reserve(ctx, call.Reserve))
+	case *pb.Operation_Hint:
+		reply, err := c.admission.Hint(ctx, call.Hint)
+		return &pb.Result{Result: &pb.Result_Hinted{Hinted: reply}}, err
 	case *pb.Operation_Ensure:
 		return c.ensure(ctx, call.Ensure)
 	case *pb.Operation_Extend:

@@ -26,8 +26,8 @@ type Load struct {
 	dialled []*conn
 	workers sync.WaitGroup
 
-	stopping, shifted atomic.Bool
-	bundles           atomic.Uint64
+	stopping, hinting, shifted atomic.Bool
+	bundles                    atomic.Uint64
 
 	mu     sync.Mutex
 	record history.Record

@@ -74,6 +74,10 @@ func (s *session) run(due time.Duration) {
 	}
 	first := s.reserve
 	first.First, first.Due = first.Wait == 0, due
+	if s.hinting.Load() && s.chance(60) {
+		first.Foretold = s.foretell()
+		first.Due = s.Now()
+	}
 	answer := s.call(first)
 	unsure := answer.Outcome == history.Uncertain
 	if (unsure || answer.Outcome == history.Rejected && s.chance(20)) && s.sleep(s.between(0, time.Second)) {
@@ -172,6 +176,9 @@ func (s *session) afterwards() {
 	}
 	if s.chance(40) || !s.sleep(delay) {
 		return
+	}
+	if s.hinting.Load() {
+		s.hint()
 	}
 	switch s.random.IntN(5) {
 	case 0, 1:

@@ -228,8 +228,11 @@ func (j *judge) checkAnswer(s story, op *history.Op) (Name, string) {
 	if name, why := j.checkPermission(op); name != "" {
 		return name, why
 	}
+	if op.Call == history.Hint && op.Decided() {
+		return WrongAnswer, "was only a hint"
+	}
 	switch op.Outcome {
-	case history.Uncertain, history.Unsent, history.Shed, history.Released, history.Denied:
+	case history.Uncertain, history.Unsent, history.Hinted, history.Shed, history.Released, history.Denied:
 		return "", ""
 	case history.Invalid:
 		if j.mayLackPath(op) || j.mayFollow(op, func(p plan) bool { return op.TTL > p.MaxTTL }) {
@@ -310,6 +313,9 @@ func (j *judge) checkLive(s story, op *history.Op, k known) (Name, string) {
 		return orStale(WrongTerms, k.kept), "shows terms that it cannot have"
 	case op.Call == history.Reserve && !k.asked && !slices.Contains(op.Choices(), op.Got.Terms):
 		return WrongTerms, "was granted other terms than it asked"
+	}
+	if op.Foretold {
+		j.Evidence[Foretold]++
 	}
 	if op.Got.Unconfirmed {
 		j.unconfirmed = append(j.unconfirmed, withheld{op, op, s})

@@ -10,8 +10,9 @@ import (
 // checkPermission wants permission_denied for another tenant's id and for a barred class or route, and a good token refused for nothing else.
 func (j *judge) checkPermission(op *history.Op) (Name, string) {
 	tenant := history.TenantOf(op.ID)
-	barred := op.Call == history.Reserve && !j.Network.Tenant(tenant).MayUse(op.Tags.Class)
-	barredPath := op.Call == history.Reserve && !j.Network.Tenant(tenant).MayBook(op.Asked.Path)
+	asks := op.Call == history.Reserve || op.Call == history.Hint
+	barred := asks && !j.Network.Tenant(tenant).MayUse(op.Tags.Class)
+	barredPath := asks && !j.Network.Tenant(tenant).MayBook(op.Asked.Path)
 	switch {
 	case op.Outcome == history.Denied && op.Intrudes:
 		j.Evidence[Intrusions]++

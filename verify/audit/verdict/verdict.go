@@ -158,6 +158,7 @@ const (
 	MixedFaults        = "faults between two releases"
 	GaveWay            = "sessions that gave way"
 	RoomMade           = "stranded sessions that were given room"
+	Foretold           = "admits after a hint"
 
 	liveReads    = "reads of live ids"
 	deadReads    = "calls on ended ids"

@@ -73,7 +73,7 @@ func (d *Desk) due(began, expires unit.Time) unit.Time { return d.Due(d.Router.P
 
 // mayHaveExpired reports whether a request's answer turns on an expiry that only one of the edge's clocks has reached.
 func (d *Desk) mayHaveExpired(r call.Request) bool {
-	if !namesID(r.Op) || r.Op == call.Release {
+	if !namesID(r.Op) || r.Op == call.Release || r.Op == call.Hint {
 		// An Ensure is screened in its turn, since it may use an id that an earlier part has released.
 		return slices.ContainsFunc(r.Parts, func(part call.Request) bool { return part.Op != call.Ensure && d.mayHaveExpired(part) })
 	}

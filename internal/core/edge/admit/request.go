@@ -60,9 +60,8 @@ func (d *Desk) Submit(t call.Ticket, r *call.Request) (kept bool) {
 		return true
 	}
 	d.waits.endBefore(r)
-	patient := r.Wait > 0 && d.waits.hasRoom(r)
-	switch a := d.decide(r, patient); {
-	case patient && worthWaiting(a):
+	switch a, waits := d.decideFirst(r); {
+	case waits:
 		d.waits.keep(t, r, a)
 		return true
 	case d.readers.Keep(d.Clock.Mono(), t, r, a):
@@ -165,7 +164,7 @@ func (d *Desk) note(r *call.Request, a *call.Answer) *call.Answer {
 
 func (d *Desk) send(t call.Ticket, r *call.Request, a *call.Answer) {
 	switch {
-	case a.Outcome == call.Invalid, a.Outcome == call.Overloaded, a.Outcome == call.Unavailable: // These claim nothing about any reservation.
+	case a.Outcome == call.Invalid, a.Outcome == call.Overloaded, a.Outcome == call.Unavailable, r.Op == call.Hint: // These claim nothing about any reservation.
 		d.Env.Answer(t, a)
 	case a.Outcome == call.Rejected && r.Op == call.Reserve && !d.Log.Mirrored(): // Nor does this, unless a standby may have admitted the id.
 		d.Env.Answer(t, a)
@@ -210,13 +209,15 @@ func (d *Desk) screen(r *call.Request) *call.Answer {
 	return nil
 }
 
-func namesID(op call.Op) bool { return takes(op) || op == call.Release || op == call.Get }
+func namesID(op call.Op) bool { return takes(op) || op == call.Release || op == call.Get || op == call.Hint }
 
 // Malformed returns the error in a request that no state of the edge could excuse, or nil.
 func Malformed(r *call.Request) *call.Answer {
 	switch {
 	case len(r.Parts) > call.MaxParts:
 		return call.Invalidf("the batch has %d operations; the limit is %d", len(r.Parts), call.MaxParts)
+	case len(r.Parts) > 0 && slices.ContainsFunc(r.Parts, func(part call.Request) bool { return part.Op == call.Hint }):
+		return call.Invalidf("a hint cannot be part of an atomic batch")
 	case len(r.Parts) > 0 && slices.ContainsFunc(r.Parts, func(part call.Request) bool { return !namesID(part.Op) }):
 		return call.Invalidf("each operation of an atomic batch must be about one id")
 	case len(r.Tenant) > call.MaxTenantBytes:

@@ -69,7 +69,11 @@ func (p *player) submit(m *world.Machine, i uint32, op call.Op) {
 	switch id := strconv.FormatUint(uint64(i), idBase); op {
 	case call.Reserve:
 		p.request = p.rec.Reserve(i, id)
-		p.request.Made = p.Time()
+		if p.request.Op == call.Reserve {
+			p.request.Made = p.Time()
+		}
+	case call.Ensure:
+		p.request = p.rec.Raise(i, id)
 	case call.Extend:
 		p.request = call.Request{Op: op, ID: id, TTL: p.rec.Requests[i].TTL}
 	default:
@@ -118,8 +122,13 @@ func (p *player) answered(t call.Ticket, a *call.Answer) {
 		p.heard(unit.NodeID(i), a)
 		return
 	}
+	if op == call.Hint { // Its request is not in the record yet.
+		return
+	}
 	r := &p.rec.Requests[i]
 	switch op {
+	case call.Ensure:
+		p.rec.NoteRaise(i, p.now(), p.rec.Reply(r, a))
 	case call.Extend:
 		p.renewed(i, p.rec.Reply(r, a))
 	case call.Reserve:
@@ -137,6 +146,9 @@ func (p *player) answered(t call.Ticket, a *call.Answer) {
 }
 
 func (p *player) reserved(i uint32, r *record.Request, a *call.Answer) {
+	if a.Waited && !r.Retried {
+		p.rec.Parts[0].Waited++
+	}
 	r.Answer(p.now(), p.rec.Reply(r, a))
 	p.refusals.Add(r)
 	switch {
@@ -154,6 +166,9 @@ func (p *player) reserved(i uint32, r *record.Request, a *call.Answer) {
 }
 
 func (p *player) afterLastAnswer(i uint32) {
+	if p.rec.WantsRaise(i, p.now()) {
+		p.After(0, func() { p.raise(i) })
+	}
 	p.planRelease(i)
 	p.planRenewal(i, p.rec.FirstRenewal(i))
 }

@@ -24,6 +24,12 @@ func (p *player) renew(i uint32) {
 	}
 }
 
+func (p *player) raise(i uint32) {
+	if m := p.machineOf(i); m.Up() {
+		m.Ask(func() { p.submit(m, i, call.Ensure) })
+	}
+}
+
 func (p *player) renewed(i uint32, reply record.Reply) {
 	delete(p.renewing, i)
 	p.planRenewal(i, p.rec.Renew(i, p.now(), reply))

@@ -31,11 +31,12 @@ const (
 type Options struct {
 	Policy string // one of Policies; empty means Shipped
 	// Refill is the time from an edge's ask to its grant on a quiet system: four hops and a sync.
-	Refill   time.Duration
-	Seed     uint64 // of the delays and the nodes' own choices
-	Retries  record.RetryMode
-	Wait     time.Duration // see record.Header
-	ReadBack bool          // read every admitted reservation at the end
+	Refill  time.Duration
+	Seed    uint64 // of the delays and the nodes' own choices
+	Retries record.RetryMode
+	Wait    time.Duration // see record.Header
+	record.Habits
+	ReadBack bool // read every admitted reservation at the end
 	// Progress, if set, is told how many rows have been sent.
 	Progress func(rows int)
 }
@@ -99,10 +100,15 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (*record.Record, 
 	}
 
 	row, more := p.placeStanding(ctx, rows, w.Size.Standing)
+	timed := &lookahead{player: p, rows: rows, zero: p.Now() + o.Hint}
+	if more {
+		timed.note(row)
+		timed.fill()
+	}
+	p.RunUntil(timed.zero)
 	p.beginClock(w)
-	for ; more && ctx.Err() == nil; row, more = rows.Next() {
-		p.RunUntil(p.zero + row.At)
-		p.reserve(p.add(row))
+	for len(timed.ahead) > 0 && ctx.Err() == nil {
+		timed.sendNext()
 	}
 	for end := p.zero + w.Duration + o.Wait + drain; p.Now() < end && ctx.Err() == nil && p.err == nil; {
 		if p.Run(min(time.Second, end-p.Now())); p.applying {
@@ -148,6 +154,7 @@ func (p *player) build(w *workload.Workload) error {
 	p.rec.Source = fmt.Sprintf("the simulator (%s, %v a refill)", policyName(p.options.Policy), p.options.Refill)
 	p.rec.Retries, p.rec.Wait, p.rec.ReadBack = p.options.Retries, p.options.Wait, p.options.ReadBack
 	p.rec.Start, p.rec.Parts, p.refusals = world.Origin, []record.Part{{}}, judge.NewRefusals(&p.rec.Network)
+	p.rec.Habits = p.options.Habits
 	p.renewing = map[uint32]bool{}
 	if w.CutsFibre() {
 		p.followers = make([]follower, len(p.Machines))
