@@ -113,7 +113,7 @@ func (d *draft) findSharers() {
 	sharers := make([][]unit.NodeID, len(d.next.Links))
 	for id, n := range d.next.Nodes {
 		for _, p := range n.Paths {
-			for _, l := range slices.Concat(p.Links, p.Protect) {
+			for _, l := range slices.Concat(p.Links, p.Protect, p.LinksAhead()) {
 				sharers[l] = append(sharers[l], unit.NodeID(id))
 			}
 		}

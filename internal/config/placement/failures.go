@@ -34,7 +34,7 @@ func EachFailure(p *plan.Plan, visit func(failure plan.Outage, next *plan.Plan))
 			}
 			r := *shared
 			r.draft = newDraft(p)
-			r.take(routed)
+			r.take(r.routesOf(routed))
 			if !slices.EqualFunc(p.Links, r.next.Links, func(was, is plan.Link) bool { return was.Capacity == is.Capacity }) {
 				r.next.DeriveLimits(p)
 			}

@@ -86,7 +86,7 @@ func routeAround(old *plan.Plan, outages []plan.Outage, now unit.Time) (*plan.Pl
 
 // NextAdvance returns when a plan is due for Advance, if it ever is.
 func NextAdvance(p *plan.Plan) (due unit.Time, ever bool) {
-	var times []unit.Time
+	times := forecastsDue(p)
 	for _, o := range p.Outages {
 		times = append(times, o.From, o.Until)
 	}

@@ -79,6 +79,7 @@ func TestPathsDependOnlyOnWhatIsDown(t *testing.T) {
 	}
 }
 
+// A forecast comes max_ttl and ten minutes before its time, and goes three seconds after it.
 func TestTheScheduleBeginsAndEndsAPlannedOutage(t *testing.T) {
 	from, until := dusk.Add(6*time.Hour), dusk.Add(8*time.Hour)
 	p := ordered(t, placement.Found(routed(t, ringInventory), "test"), dusk, placement.OutageOrder{Name: "river", From: from, Until: until})
@@ -87,7 +88,7 @@ func TestTheScheduleBeginsAndEndsAPlannedOutage(t *testing.T) {
 		p, _ = placement.Advance(p, due)
 		story = append(story, due.Std().Format(time.TimeOnly), outIn(p))
 	}
-	if want := []string{"", "02:00:00", "A/a A/hub", "04:00:00", ""}; !slices.Equal(story, want) || len(p.Outages) > 0 {
+	if want := []string{"", "00:50:00", "", "02:00:00", "A/a A/hub", "02:00:03", "A/a A/hub", "02:50:00", "A/a A/hub", "04:00:00", "", "04:00:03", ""}; !slices.Equal(story, want) || len(p.Outages) > 0 {
 		t.Errorf("got %q, and %v is left", story, p.Outages)
 	}
 }
@@ -203,7 +204,8 @@ func TestAPathWithTooManyBranchesDoesNotStopTheSchedule(t *testing.T) {
 func TestOutagesGoOnAfterAPlanThatWasRoutedInTheFuture(t *testing.T) {
 	p := ordered(t, placement.Found(routed(t, ringInventory), "test"), dusk.Add(1000*time.Hour), placement.OutageOrder{Name: "A"})
 	p = ordered(t, p, dusk, placement.OutageOrder{Name: "B", From: dusk.Add(time.Hour), Until: dusk.Add(2 * time.Hour)})
-	if due, _ := placement.NextAdvance(p); due != dusk.Add(time.Hour) {
+	foreseen, _ := placement.Advance(p, dusk.Add(time.Hour-time.Second))
+	if due, _ := placement.NextAdvance(foreseen); due != dusk.Add(time.Hour) {
 		t.Errorf("the planned outage is due at %v", due.Std())
 	}
 	if id, _ := placement.LinkNamed(p, "A/a"); !p.IsOut(id) {

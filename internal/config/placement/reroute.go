@@ -26,7 +26,8 @@ type router struct {
 // reroute completes a draft whose links have their numbers and stewards.
 func (d *draft) reroute() error {
 	for id := range d.next.Links {
-		d.next.Links[id].Out, d.next.Links[id].Lineup = false, 0
+		l := &d.next.Links[id]
+		l.Out, l.Lineup, l.Forecasts = false, 0, nil
 	}
 	if d.next.Inventory == nil {
 		d.next.Outages, d.next.Detours, d.next.RoutedAt = nil, nil, 0
@@ -38,11 +39,12 @@ func (d *draft) reroute() error {
 		return err
 	}
 	r.followRenames()
-	routed, err := routing.RouteWhatFits(r.inv, downAt(d.next.Outages, r.parts, d.next.RoutedAt))
+	now, err := r.routesAt(d.next.RoutedAt)
 	if err != nil {
 		return err
 	}
-	r.take(routed)
+	r.take(now)
+	r.forecast(now)
 	d.findSharers()
 	d.next.DeriveLimits(d.old)
 	return nil
@@ -130,12 +132,29 @@ func downAt(outages []plan.Outage, parts routing.Parts, at unit.Time) (down []st
 	return down
 }
 
-// take gives the draft the capacities and paths of a routed network. Each edge has the same paths' names whatever is down.
-func (r *router) take(routed *routing.Result) {
+// routes is the network at one time, in the draft's numbers. Each edge has the same paths' names whatever is down.
+type routes struct {
+	capacity []unit.Kbps
+	out      []bool
+	paths    map[unit.NodeID][]plan.Path
+}
+
+func (r *routes) carries(p plan.Path) bool {
+	return !slices.ContainsFunc(p.Links, func(l unit.LinkID) bool { return r.out[l] })
+}
+
+func (r *router) routesAt(at unit.Time) (*routes, error) {
+	routed, err := routing.RouteWhatFits(r.inv, downAt(r.next.Outages, r.parts, at))
+	if err != nil {
+		return nil, err
+	}
+	return r.routesOf(routed), nil
+}
+
+func (r *router) routesOf(routed *routing.Result) *routes {
+	all := &routes{capacity: make([]unit.Kbps, len(r.next.Links)), out: make([]bool, len(r.next.Links)), paths: map[unit.NodeID][]plan.Path{}}
 	for i, id := range r.links {
-		l := &r.next.Links[id]
-		l.Capacity, l.Out = routed.Topology.Links[i].Capacity, routed.IsOut(unit.LinkID(i))
-		l.Lineup = routing.CircuitOf(r.inv, unit.LinkID(i)).Capacity - l.Capacity
+		all.capacity[id], all.out[id] = routed.Topology.Links[i].Capacity, routed.IsOut(unit.LinkID(i))
 	}
 	for i, e := range r.whole.Topology.Edges {
 		id, runs := r.edges[e.ID]
@@ -152,6 +171,19 @@ func (r *router) take(routed *routing.Result) {
 			}
 			paths = append(paths, plan.Path{Name: p.Name, Links: renumber(p.Links, r.links)})
 		}
+		all.paths[id] = paths
+	}
+	return all
+}
+
+// take gives the draft the capacities and paths of a routed network.
+func (r *router) take(now *routes) {
+	for i, id := range r.links {
+		l := &r.next.Links[id]
+		l.Capacity, l.Out = now.capacity[id], now.out[id]
+		l.Lineup = routing.CircuitOf(r.inv, unit.LinkID(i)).Capacity - l.Capacity
+	}
+	for id, paths := range now.paths {
 		r.next.Nodes[id].Paths = paths
 	}
 }

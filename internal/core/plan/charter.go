@@ -43,7 +43,7 @@ func unroutedNode(n Node) Node {
 
 // unroutedLink is the same for a link.
 func unroutedLink(l Link) Link {
-	l.Out, l.Sharers, l.Former = false, nil, nil
+	l.Out, l.Sharers, l.Former, l.Forecasts = false, nil, nil, nil
 	if l.Capacity >= 0 && l.Lineup >= 0 {
 		l.Capacity, l.Lineup = l.Capacity+l.Lineup, 0
 	}

@@ -59,7 +59,10 @@ func (p *Plan) CountsAs(name string) string {
 // ClassLimits returns, for each of the plan's classes, what it and all later ones may hold of the
 // link together. The limits never rise along the list, and the list is empty without classes.
 func (p *Plan) ClassLimits(link unit.LinkID) []unit.Kbps {
-	l := &p.Links[link]
+	return p.classLimitsOf(&p.Links[link], p.Links[link].Capacity)
+}
+
+func (p *Plan) classLimitsOf(l *Link, capacity unit.Kbps) []unit.Kbps {
 	var limits []unit.Kbps
 	share := Whole
 	for _, c := range p.Classes {
@@ -67,7 +70,7 @@ func (p *Plan) ClassLimits(link unit.LinkID) []unit.Kbps {
 			c = l.UpTo[i]
 		}
 		share = min(share, c.UpTo)
-		limits = append(limits, share.Of(l.Capacity))
+		limits = append(limits, share.Of(capacity))
 	}
 	return limits
 }

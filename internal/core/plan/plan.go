@@ -198,6 +198,8 @@ type Path struct {
 	Links []unit.LinkID `pb:"2"`
 	// Protect is where the path's reservations move while one of Links is down. It may be empty.
 	Protect []unit.LinkID `pb:"3" json:",omitempty"`
+
+	Ahead []Crossing `pb:"60" since:"8" json:",omitempty"` // The earliest come first.
 }
 
 // MaxListed bounds each list in a plan. It is the longest that nodes decode.
@@ -209,7 +211,7 @@ type Link struct {
 	Name     string         `pb:"1"`
 	Capacity unit.Kbps      `pb:"2"` // Zero once the link is removed.
 	Steward  unit.StewardID `pb:"3"`
-	Sharers  []unit.NodeID  `pb:"4"` // These edges have a path or a protection path over it. They are sorted.
+	Sharers  []unit.NodeID  `pb:"4"` // These edges have a path or a protection path over it, or will at one of its forecasts. They are sorted.
 	Former   []unit.NodeID  `pb:"5"` // These edges once had one, and are not retired. They are sorted.
 
 	FirstName string   `pb:"6" json:",omitempty"`  // Set once the link has been renamed.
@@ -222,6 +224,8 @@ type Link struct {
 	Out bool `pb:"60" since:"8" json:",omitempty"` // An outage covers it, so it is down whatever its steward says.
 	// Lineup is what an inventory's line-ups take of the circuit, beside Capacity. An outage can move them, but keeps the sum.
 	Lineup unit.Kbps `pb:"61" since:"8" json:",omitempty"`
+
+	Forecasts []Forecast `pb:"62" since:"8" json:",omitempty"` // The earliest comes first.
 }
 
 // Forgotten reports whether no link has this number at present.

@@ -111,7 +111,9 @@ func (p *Plan) closed(nodes, links []int) bool {
 			return false
 		}
 		if !below(n.Backups, len(p.Nodes)) || !below(n.FormerBackups, len(p.Nodes)) || !below(n.Peers, len(p.Nodes)) ||
-			slices.ContainsFunc(n.Paths, func(r Path) bool { return !below(r.Links, len(p.Links)) || !below(r.Protect, len(p.Links)) }) {
+			slices.ContainsFunc(n.Paths, func(r Path) bool {
+				return !below(r.Links, len(p.Links)) || !below(r.Protect, len(p.Links)) || !below(r.LinksAhead(), len(p.Links))
+			}) {
 			return false
 		}
 	}

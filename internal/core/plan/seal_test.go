@@ -74,7 +74,7 @@ func disturb(v reflect.Value) {
 // A field that is added, and not listed here, must need a signature.
 func TestOnlyTheListedFieldsAreTheClustersOwn(t *testing.T) {
 	always := []string{"Plan.Author", "Plan.History", "Plan.Arrears", "Plan.MachinesOnly"}
-	routed := []string{"Plan.Version", "Plan.Outages", "Plan.Detours", "Plan.RoutedAt", "Plan.Limits", "Plan.LimitsMade", "Node.Paths", "Link.Out", "Link.Sharers", "Link.Former"}
+	routed := []string{"Plan.Version", "Plan.Outages", "Plan.Detours", "Plan.RoutedAt", "Plan.Limits", "Plan.LimitsMade", "Node.Paths", "Link.Out", "Link.Forecasts", "Link.Sharers", "Link.Former"}
 	parts := []func(*Plan) any{
 		func(p *Plan) any { return p }, func(p *Plan) any { return &p.Nodes[1] },
 		func(p *Plan) any { return &p.Links[0] }, func(p *Plan) any { return &p.Stewards[0] },

@@ -68,6 +68,7 @@ type leader struct {
 	allocations map[unit.LinkID]*allocation
 	dealing     dealing
 	detours     detours
+	outlooks    outlooks
 }
 
 type heldMessage struct {
@@ -169,7 +170,7 @@ func (l *leader) flush() unit.Mono {
 	wake := unit.Never
 	if !l.ahead.Void {
 		l.adopt()
-		wake = min(l.patrol(now), l.deal(now), l.answer(now))
+		wake = min(l.patrol(now), l.deal(now), l.giveTurns(now), l.tellAhead(now), l.answer(now))
 	}
 	for len(l.ops) > 0 && len(l.inFlight) < maxInFlight || len(l.ops) >= maxEntryOps && len(l.inFlight) < fullInFlight {
 		if now < l.opsDue {

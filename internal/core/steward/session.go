@@ -33,6 +33,7 @@ type session struct {
 	newcomer      bool          // It has opened its account, and has yet to make a full report.
 	ordering      bool          // Its last report had an order to end fences.
 	condition     view.Condition
+	outlook       outlook
 
 	listed  bool // The session is in leader.due.
 	news    bool // Some link has news for the edge.
@@ -158,6 +159,9 @@ func (l *leader) hear(s *session, m *wire.Report) {
 	if m.Condition != nil {
 		s.condition = *m.Condition
 	}
+	if fresh {
+		l.hearOutlook(now, s, m)
+	}
 	s.ordering = m.EndFences != nil
 	if s.ordering {
 		l.endFencesOf(s, m.EndFences)
@@ -246,7 +250,7 @@ func (l *leader) sendStatement(now unit.Mono, s *session, further bool) {
 	} else {
 		m.Header = s.end.Next(now, s.urgent)
 	}
-	m.Fences = l.describeFences(a, m.Header.Full || s.ordering)
+	m.Fences, m.Outlook = l.describeFences(a, m.Header.Full || s.ordering), l.takeOutlook(s, m.Header.Full)
 	if m.Header.Full {
 		m.States = l.ahead.States
 		s.lines.Restate(len(s.holders))

@@ -144,6 +144,8 @@ type Report struct {
 	Promise   Promise         `pb:"12"` // The edge remembers this one.
 
 	Proof proof.Tag `pb:"13" since:"6"` // It is the Promise's.
+
+	Outlook *Outlook `pb:"64" since:"8"`
 }
 
 // Amount is some of one link.
@@ -232,6 +234,8 @@ type Statement struct {
 	// Soon is the short horizon, or zero if there is none. SoonLasts is to that as Lasts is to the other.
 	Soon      unit.Time     `pb:"80" since:"8"`
 	SoonLasts time.Duration `pb:"81" since:"8"`
+
+	Outlook *Outlook `pb:"64" since:"8"`
 }
 
 // StatementLine is a steward's news of one link.

@@ -15,8 +15,8 @@ func (s *Service) historyOf(current, next *plan.Plan) plan.History {
 		return nil
 	}
 	diff := placement.Compare(current, next)
-	if len(diff) == 0 && len(current.Detours) > 0 && next.Author == scheduleAuthor {
-		return next.History // This follows every reroute, and would crowd the rest out.
+	if len(diff) == 0 && next.Author == scheduleAuthor {
+		return next.History // Such a plan only follows the detours or the forecasts, and would crowd the rest out.
 	}
 	now, _ := s.now()
 	deed := plan.Deed{Version: next.Version, At: unit.TimeOf(now), Author: next.Author, Summary: diff.Summary()}

@@ -117,6 +117,7 @@ func (d *Desk) Work(now unit.Mono) unit.Mono {
 	d.ageDateRequests(now)
 	d.announceCover()
 	d.SortLong()
+	d.Foresee()
 	wake := min(d.expire(), d.Router.MoveSome(now, bound), d.SeekExcess(now), d.countOverdue())
 	if bound {
 		wake = min(wake, d.ReviewCover(now))

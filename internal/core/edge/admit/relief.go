@@ -8,9 +8,12 @@ import (
 	"headroom/internal/core/usage"
 )
 
-// undoesRelief rejects a choice that would take room which is owed to the stranded, or keep a stream alive that must give way.
+// undoesRelief rejects a choice that would take room which is owed to the stranded or to a planned outage, or keep a stream alive that must give way.
 // To come to share a stream with others is to renew it, since it then lasts as long as the newcomer does.
 func (d *Desk) undoesRelief(k book.Key, c *choice, was *charge.Holding) *call.Answer {
+	if refusal := d.RefusalAhead(k, &c.Change, was); refusal != nil {
+		return refusal
+	}
 	var joined []*quota.Share
 	for _, s := range c.Route.Shares {
 		owed := s.OwedBy(c.Route.Rank)

@@ -16,7 +16,7 @@ type lull struct {
 // Settled reports whether Work would do nothing before the time that it last returned.
 func (d *Desk) Settled() bool {
 	next, _ := d.Book.NextExpiry()
-	underWay := len(d.waits.kept) > 0 || d.forfeiting != nil || d.Router.Moving() || d.Sorting() || d.Usage.Part != nil || len(d.State.Breaks.Listed) > 0
+	underWay := len(d.waits.kept) > 0 || d.forfeiting != nil || d.Router.Moving() || d.Sorting() || d.Foreseeing() || d.Usage.Part != nil || len(d.State.Breaks.Listed) > 0
 	return !underWay && d.lull == lull{nextExpiry: next}
 }
 

@@ -34,6 +34,9 @@ type Books struct {
 	trial  *Trial
 
 	sorting work.Job // See SortLong.
+
+	future   *future    // It is nil unless the edge's paths cross some forecast
+	foreseen *plan.Plan // in this plan.
 }
 
 // New returns the books of a replayed log, and the job of charging every live entry, which must be done before any other use.
@@ -165,6 +168,7 @@ func (b *Books) Restate(k book.Key, c *Change, was *Holding, old book.Entry, v b
 		b.enlist(k, c.Text, &c.Entry)
 	} else {
 		b.forgetLong(k, &old, was.Route)
+		b.forgetAhead(k, &old)
 		if text := b.Book.Text(k); !renews || b.tracksCover() || !bytes.Equal(text, c.Text) { // No sum depends on an expiry.
 			b.enlist(k, c.Text, &c.Entry)
 			b.delist(k, text, &old, was)
@@ -172,6 +176,7 @@ func (b *Books) Restate(k book.Key, c *Change, was *Holding, old book.Entry, v b
 		b.Book.PutBytes(k, c.Text, c.Entry)
 	}
 	b.sortLong(k, c)
+	b.countAhead(k, c.Text, &c.Entry, 1)
 	confirms := len(b.State.Breaks.Listed) > 0 && b.Book.SetDoubted(k, false) // A reader may be spared a mere renewal.
 	v.Renewal = renews && !confirms
 	b.RecordEvent(k, v, c.Text, c.Entry, c.Route.Names)
@@ -213,6 +218,7 @@ func (b *Books) free(k book.Key, entry book.Entry, v book.Event, until unit.Time
 	v.Until = until
 	b.RecordEvent(k, v, text, entry, r.Names)
 	b.forgetLong(k, &entry, r)
+	b.forgetAhead(k, &entry)
 	b.delist(k, text, &entry, &was)
 	of := b.tenantOf(text, &entry)
 	b.countEnd(of)

@@ -173,6 +173,7 @@ func (t *Trial) count(k book.Key, s *standing, one int) {
 		b.Usage.Remove(m)
 	}
 	b.count(k, s.text, &s.entry, on, one, before)
+	b.countAhead(k, s.text, &s.entry, one)
 	if s.covered {
 		b.countCovered(s.text, &s.entry, on, one)
 	}

@@ -41,7 +41,8 @@ type account struct {
 
 	outgrown unit.Time // A plan has raised max_ttl, so the horizon will move to at least this time.
 
-	fences fenceList
+	fences  fenceList
+	outlook accountOutlook
 
 	carriedUntil unit.Time // The steward's previous generation has freed nothing before this, if it is known.
 	succession   succession
@@ -74,7 +75,7 @@ func (a *account) refound(c contact.Contact) {
 			s.fitted = wire.Unknown
 		}
 	}
-	*a = account{Contact: c, shares: a.shares, lines: a.lines, carriedUntil: a.keptUntil(), succession: succession{open: true}}
+	*a = account{Contact: c, shares: a.shares, lines: a.lines, carriedUntil: a.keptUntil(), succession: succession{open: true}, outlook: accountOutlook{forecasts: a.outlook.forecasts}}
 	a.enter(0)
 }
 
@@ -128,6 +129,7 @@ func (q *Accounts) serve(now unit.Mono, a *account) {
 	case !a.checkedIn:
 		a.wake = q.checkIn(now, a)
 	default:
+		outlookAt := q.reviewOutlook(now, a)
 		if now >= q.newsAt(a) || a.end.Due(now) || now >= a.renewAt {
 			q.report(now, a, false)
 		}
@@ -137,7 +139,7 @@ func (q *Accounts) serve(now unit.Mono, a *account) {
 		for turn := q.pacer.RareTurn(); owes() && turn.Lasts(); {
 			q.report(now, a, true)
 		}
-		a.wake = min(a.end.Wake(), a.renewAt, q.newsAt(a))
+		a.wake = min(a.end.Wake(), a.renewAt, q.newsAt(a), outlookAt)
 	}
 	n := 0
 	for ; n < len(a.outbox) && a.outbox[n].after <= q.log.Synced(); n++ {
@@ -219,7 +221,7 @@ func (q *Accounts) report(now unit.Mono, a *account, further bool) {
 			}
 		}
 	}
-	r.Lines = q.takeLines(now, a, r.Header.Full || further)
+	r.Lines, r.Outlook = q.takeLines(now, a, r.Header.Full || further), q.takeOutlook(a, r.Header.Full, renew)
 	q.pacer.Spend(work.Cost(1+len(r.Lines)) * exchange.LineCost)
 	if renew && len(r.Lines) == 0 {
 		a.renewAt = q.commonRenewal(a)
@@ -287,6 +289,7 @@ func (q *Accounts) hearStatement(from unit.NodeID, m *wire.Statement) {
 	}
 	if q.hearHorizon(a, m); fresh {
 		q.hearLease(a, m)
+		q.hearOutlook(a, m)
 	}
 	a.wake = 0
 	q.pacer.Spend(work.Cost(len(m.Lines)) * work.Change)

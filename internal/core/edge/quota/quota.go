@@ -101,6 +101,7 @@ type Accounts struct {
 	unlogged record.Witnesses
 	logAt    unit.Mono // They need a frame from then on.
 	reviews  reviews
+	outlook  outlook
 	activity policy.Activity
 
 	refills view.Refills

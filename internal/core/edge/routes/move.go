@@ -1,6 +1,7 @@
 package routes
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -19,8 +20,9 @@ import (
 // again from the book, the plan and the links' states. See journal/following-paths.md.
 
 const (
-	// Each class asks for quota one refill later than the class before it, so that the stewards serve
-	// the important classes of all edges first. Very slow refills are not waited for in full.
+	// A lesser class asks for quota only when the stewards say that all edges have moved the classes before it, or after this long.
+	longestTurnWait = 3 * time.Second
+	// Until an upgrade from 0.8.0 is finished they say nothing, and each class asks one refill after the one before it, or this long after.
 	longestStagger = 100 * time.Millisecond
 	// What has not moved this long after its class began is recorded as stranded.
 	movePatience = time.Second
@@ -77,6 +79,10 @@ type mover struct {
 	roundAt unit.Mono
 	dueAt   unit.Mono                // No move needs a pass before this, unless quota arrives.
 	passing [plan.MaxClasses][]*Move // These are in a pass, by rank.
+
+	// The round has found these for Accounts.TellMoves.
+	holds      int
+	awaitsTurn bool
 }
 
 // Move is the reservations of one class that need the same shares, however many routes they lie on.
@@ -96,6 +102,7 @@ type Move struct {
 	pledges pledges               // These are the mover's,
 	pledged map[Holding]unit.Kbps // and this is its own part of them.
 
+	queued  bool // Its turn may come before startAt.
 	startAt unit.Mono
 	movedAt unit.Mono // It last moved a reservation then.
 	progress
@@ -133,7 +140,7 @@ func (r *Route) Enrol(m *Move) {
 }
 
 // assign gives a route that has just been bound to the move that it needs.
-func (w *mover) assign(r *Route, now unit.Mono, awaitsReroute bool) {
+func (w *mover) assign(r *Route, now unit.Mono, awaitsReroute, takesTurns bool) {
 	movable := r.Home != nil && !r.Home.Down
 	r.Retracting = r.listed && !r.Astray
 	unrecorded := r.Renamed || r.Retracting || r.Astray && r.stranded < r.live || !r.Astray && r.stranded > 0
@@ -142,11 +149,15 @@ func (w *mover) assign(r *Route, now unit.Mono, awaitsReroute bool) {
 		return
 	}
 	m := w.moveFor(r, movable)
-	if m != r.Move {
+	switch {
+	case m == r.Move:
+	case awaitsReroute:
+		m.startAt, m.queued = max(m.startAt, now.Add(reroutePatience)), false
+	case takesTurns && m.Rank > 0 && len(m.gains) > 0:
+		m.startAt, m.queued = now.Add(longestTurnWait), true
+		w.quota.AskForTurns(now)
+	default:
 		m.startAt = max(m.startAt, now.Add(time.Duration(m.Rank)*min(m.refillTime(), longestStagger)))
-	}
-	if m != r.Move && awaitsReroute {
-		m.startAt = max(m.startAt, now.Add(reroutePatience))
 	}
 	w.unfound = w.unfound || m != r.Move || !movable
 	w.roundAt = 0
@@ -179,13 +190,39 @@ func (m *Move) refillTime() (d time.Duration) {
 	return d
 }
 
+// takeTurn starts a move whose turn has come, and notes what the stewards are to hear of it.
+func (w *mover) takeTurn(now unit.Mono, m *Move) {
+	if m.queued = m.queued && now < m.startAt; m.queued {
+		turnAt := now
+		for _, s := range m.gains {
+			turnAt = max(turnAt, w.quota.TurnAt(s, m.Rank))
+		}
+		if m.queued = turnAt > now; m.queued {
+			w.dueAt, w.awaitsTurn = min(w.dueAt, turnAt), true
+		} else {
+			m.startAt = now
+		}
+	}
+	// Once a steward has said that the room is lacking, its relief keeps the lesser classes off the link.
+	if expectsQuota := m.live > 0 && len(m.gains) > 0 && !m.Overdue && !m.hasWaited() && m.least != quota.NoRate; expectsQuota {
+		w.holds = min(cmp.Or(w.holds, m.Rank+1), m.Rank+1)
+	}
+}
+
 // pause gives up a scan that is under way, since routes are about to change their moves.
 func (w *mover) pause() { w.cursor = 0 }
 
 // flush does a slice of the mover's work, and returns when to call it again. Until all routes are bound
 // it only claims.
 func (w *mover) flush(now unit.Mono, bound bool) unit.Mono {
+	switch {
+	case !bound: // Any class may turn out to have a move.
+		w.quota.TellMoves(1, w.awaitsTurn)
+	case len(w.moves) == 0:
+		w.quota.TellMoves(0, false)
+	}
 	if len(w.moves) == 0 {
+		w.awaitsTurn = false
 		return unit.Never
 	}
 	if bound && w.unfound && w.pacer.Run(w.find) {
@@ -195,6 +232,9 @@ func (w *mover) flush(now unit.Mono, bound bool) unit.Mono {
 	wake := w.goRound(now, found)
 	if found {
 		wake = min(wake, w.pass(now))
+	}
+	if bound && w.next == 0 {
+		w.quota.TellMoves(w.holds, w.awaitsTurn)
 	}
 	if w.finished && bound && w.next == 0 {
 		w.finished = false
@@ -224,13 +264,14 @@ func (w *mover) goRound(now unit.Mono, found bool) unit.Mono {
 		if now < w.roundAt {
 			return w.roundAt
 		}
-		w.round, w.dueAt = w.round+1, unit.Never
+		w.round, w.dueAt, w.holds, w.awaitsTurn = w.round+1, unit.Never, 0, false
 	}
 	for turn := w.pacer.Turn(); w.next < len(w.moves); {
 		if !turn.Lasts() {
 			return unit.Never
 		}
 		m := w.moves[w.next]
+		w.takeTurn(now, m)
 		w.tend(now, m)
 		if m.live == 0 || found && !m.Movable && m.waiting.len == 0 {
 			w.dropNext()

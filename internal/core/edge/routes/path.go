@@ -154,7 +154,7 @@ func (rt *Router) bind(r *Route) {
 	if r.OffPath = p == nil || r.former; r.OffPath && r.Filed {
 		rt.Quota.NoteOffPath(r.Shares)
 	}
-	rt.mover.assign(r, rt.Clock.Mono(), p != nil && rt.awaitsReroute(p))
+	rt.mover.assign(r, rt.Clock.Mono(), p != nil && rt.awaitsReroute(p), rt.Plan.Allows(plan.GrowthFeatures))
 }
 
 // awaitsReroute reports whether a path has a link that is declared down, and has no outage yet although it will get one.
@@ -223,12 +223,15 @@ type Config struct {
 // NewRouter takes over the routes of a replayed log, and counts no entry on them yet. It must be bound before it is used.
 func NewRouter(c Config) *Router {
 	rt := &Router{Config: c, mover: &mover{books: c.Books, quota: c.Quota, pacer: c.Pacer, byKey: map[string]*Move{}, pledges: pledges{}, unfound: true}}
-	rt.Usage = usage.New(func(number uint32) *usage.Span { return c.Routes.ByNumber[number].Span }, func(class string) int { return rankOf(rt.Plan, class) })
+	rt.Usage = usage.New(func(number uint32) *usage.Span { return c.Routes.ByNumber[number].Span }, rt.RankOf)
 	for r := range c.Routes.all {
 		r.live = 0
 	}
 	return rt
 }
+
+// RankOf returns a class's place in the present plan.
+func (rt *Router) RankOf(class string) int { return rankOf(rt.Plan, class) }
 
 // Follow makes a plan the present one, which may rank the classes otherwise. A new binding must follow.
 func (rt *Router) Follow(p *plan.Plan) {

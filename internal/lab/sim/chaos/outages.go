@@ -159,9 +159,13 @@ func (t *trial) endOutages() {
 		for _, o := range p.Outages {
 			orders = append(orders, placement.OutageOrder{Name: o.Name, End: true, From: o.From})
 		}
-		switch {
+		switch _, settling := placement.NextAdvance(p); {
 		case len(orders) > 0:
 			t.order(orders...)
+		case settling: // A forecast outlasts its outage by a moment.
+			if next := t.scheduled(); next != nil {
+				t.propose(next)
+			}
 		case p.HasInventory():
 			t.propose(placement.Amend(p, func(next *plan.Plan) { next.Inventory, next.Detours, next.RoutedAt = nil, nil, 0 }))
 		default:

@@ -11,7 +11,8 @@ import (
 )
 
 // checkGaveWay fails if the first of several classes is told that room is kept for another, or is refused a renewal for want of
-// room on a link that it lies on. Without several classes, room is kept for nobody.
+// room on a link that it lies on. Without several classes, room is kept for nobody. Only a planned outage
+// that the link will lack room for is an exception, and not for a renewal of that class.
 func (c *Checker) checkGaveWay(o *op, a *call.Answer) {
 	k, class := o.about.claim, o.Class
 	switch {
@@ -28,7 +29,7 @@ func (c *Checker) checkGaveWay(o *op, a *call.Answer) {
 	single := always(func(p *plan.Plan) bool { return len(p.Classes) <= 1 })
 	avoids := func(route []unit.LinkID) bool { return !slices.Contains(route, c.linkIDs[a.Link]) }
 	switch {
-	case a.Reason == call.Kept && (first || single):
+	case a.Reason == call.Kept && (first && o.Op == call.Extend || (first || single) && !c.owedAhead(o, a.Link)):
 		c.Fail(WrongWay, "n%d keeps %s from %s, though no class is more important", o.edge.id, a.Link, o.about.id)
 	case o.Op != call.Extend || a.Reason != call.LinkFull || !first:
 	case !avoids(k.route) && !slices.ContainsFunc(o.edge.everyRoute(k.path), avoids):
