@@ -69,25 +69,27 @@ func (d *draft) place(now unit.Time) {
 	d.seatStewards()
 	d.foundStewards(now)
 	d.assignNeighbours()
+	d.sharePeers()
 }
 
 func (d *draft) followNodes(t *topology.Topology, linkIDs []unit.LinkID) error {
-	known := map[string]int{}
+	known := map[string]unit.NodeID{}
 	for id := range d.next.Nodes {
 		if n := &d.next.Nodes[id]; n.State != plan.Retired {
-			known[n.Name] = id
+			known[n.Name] = unit.NodeID(id)
 			n.State, n.Paths, n.Subscribers = plan.Draining, nil, nil
 		}
 	}
 	for i, e := range t.Nodes() {
-		machine := i >= len(t.Edges)
+		machine := t.IsStewardMachine(i)
 		id, ok := known[e.ID]
 		if !ok {
-			id = len(d.next.Nodes)
+			id = unit.NodeID(len(d.next.Nodes))
+			known[e.ID] = id
 			d.next.Nodes = append(d.next.Nodes, plan.Node{Name: e.ID, StewardMachine: machine})
 		}
 		n := &d.next.Nodes[id]
-		if n.StewardMachine != machine {
+		if n.StewardMachine != machine && !n.IsStandby() && i < len(t.Edges)+len(t.Stewards) {
 			return fmt.Errorf("%s %s cannot move between edges and stewards; give the new one another id, or retire the old one first", n.Kind(), n.Name)
 		}
 		if ok && d.old.Nodes[id].State == plan.Draining {
@@ -106,7 +108,7 @@ func (d *draft) followNodes(t *topology.Topology, linkIDs []unit.LinkID) error {
 			n.Paths = append(n.Paths, plan.Path{Name: p.Name, Links: renumber(p.Links, linkIDs), Protect: renumber(p.Protect, linkIDs)})
 		}
 	}
-	return nil
+	return d.followStandbys(t, known)
 }
 
 func (d *draft) findSharers() {
