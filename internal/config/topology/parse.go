@@ -129,7 +129,7 @@ func (p *parser) file(root *node) {
 // These optional keys are the same in a topology and in an inventory.
 var (
 	sharedKeys = []string{"lease", "short_ttl", "wait", "trust_disk", "trust_rtc", "trust_sync", "copy_size", "classes", "stewards", "tenants", "owner_limit", "enforce"}
-	edgeKeys   = []string{"region", "peer", "api", "trust_disk", "trust_rtc", "trust_sync", "steward", "labels", "subscribers", "enforce"}
+	edgeKeys   = []string{"region", "peer", "api", "trust_disk", "trust_rtc", "trust_sync", "steward", "labels", "subscribers", "enforce", "standby"}
 	linkKeys   = []string{"was", "up_to", "labels"}
 )
 
