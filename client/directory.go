@@ -25,8 +25,11 @@ type Node struct {
 	Revocations    int   // Its keys have been revoked so often.
 	Standby        *Node // It may be nil.
 
-	cluster string // It is set only for a half that the other has named. Whoever answers there must be of this cluster.
-	hearsay bool   // Only an edge says that it is at this URL. No Directory has such a node.
+	cluster        string // It is set only for a half that the other has named. Whoever answers there must be of this cluster.
+	onTrial        bool
+	classesOnTrial []string
+
+	hearsay bool // Only an edge says that it is at this URL. No Directory has such a node.
 }
 
 // Halves lists the nodes that may lead an edge: its own, and then any standby.
@@ -68,6 +71,7 @@ func NewDirectory(m *v1.Directory) (*Directory, error) {
 		if err != nil {
 			return nil, fmt.Errorf("the directory's entry for %q: %w", listed.Id, err)
 		}
+		n.onTrial, n.classesOnTrial = listed.OnTrial, classesOnTrial(m.Classes, m.ClassesOnTrial)
 		d.byID[n.ID] = n
 		if n.Standby != nil {
 			d.byStandby[n.Standby.ID] = n

@@ -20,6 +20,8 @@ import (
 
 const (
 	gatePath = "/gate"
+	// advisoryHeader has the reason for which a viewer who passes would have been refused.
+	advisoryHeader = "Headroom-Advisory"
 
 	defaultTTL  = 30 * time.Second
 	shortestTTL = time.Second
@@ -41,6 +43,11 @@ type gate struct {
 func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	err := g.decide(w.Header(), r)
+	if advice := adviceIn(err); advice != nil {
+		w.Header().Set(advisoryHeader, advice.Reason.String())
+		g.counts.advisory.Inc()
+		err = nil
+	}
 	code, decided := gateStatus(err)
 	g.counts.gate.WithLabelValues(strconv.Itoa(code)).Inc()
 	if !decided {

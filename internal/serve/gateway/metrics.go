@@ -14,6 +14,7 @@ type counts struct {
 	failures *prometheus.CounterVec
 	gate     *prometheus.CounterVec
 	searches prometheus.Counter
+	advisory prometheus.Counter
 	streams  prometheus.Gauge
 }
 
@@ -35,6 +36,7 @@ func newCounts(g *gateway) *counts {
 		}),
 		failures: own.NewCounterVec(prometheus.CounterOpts{Name: "failures_total", Help: "Calls that the gateway itself ended with an error."}, []string{"code"}),
 		gate:     own.NewCounterVec(prometheus.CounterOpts{Name: "gate_total", Help: "The gate's answers, by HTTP status."}, []string{"status"}),
+		advisory: own.NewCounter(prometheus.CounterOpts{Name: "gate_advisory_total", Help: "Those that let a viewer through who was rejected, under enforce: false."}),
 		searches: own.NewCounter(prometheus.CounterOpts{Name: "searches_total", Help: "Pages of searches of the fleet."}),
 		streams:  own.NewGauge(prometheus.GaugeOpts{Name: "streams", Help: "The open streams and watches."}),
 	}

@@ -47,6 +47,14 @@ func (e rejectedError) GRPCStatus() *status.Status {
 	return reason.ViewerRejected.Status(e.Error())
 }
 
+// adviceIn returns the rejection in an error if that is only advice, or else nil.
+func adviceIn(err error) *v1.Rejection {
+	if rejected, _ := errors.AsType[rejectedError](err); rejected.GetAdvisory() {
+		return rejected.Rejection
+	}
+	return nil
+}
+
 // viewer is one request at the gate. A player never releases, so its reservation is short, and lives by being asked about.
 //
 // Its own id may be live on another path, or have ended so that the edge will not admit it for a minute. So each has a
@@ -258,6 +266,9 @@ func (v *viewer) renew(ctx context.Context, live *v1.Reservation) error {
 	}
 	if v.kbps > live.Kbps || group != nil {
 		if err := v.modify(ctx, live, v.kbps, group); err != nil {
+			if adviceIn(err) != nil { // The viewer passes, and so will not come back for the rate that it has. That must not lapse.
+				_ = v.extendIfDue(ctx, live) // Its next request tries again.
+			}
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/netip"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -35,6 +36,7 @@ type authorization struct {
 	via     life
 	ttl     time.Duration
 	began   time.Time
+	advised bool // Its renewal was rejected, but only as advice.
 }
 
 // authorize opens a session or changes it. Most peers do not say which they mean.
@@ -52,14 +54,19 @@ func (s *Server) authorize(ctx context.Context, call *session, w *wish, via life
 
 func (s *Server) openOrChange(ctx context.Context, call *session, w *wish, via life) *result {
 	lifetime := min(cmp.Or(w.lifetime, s.config.Lifetime), s.config.Lifetime)
-	a := authorization{s, call, w, via, min(lifetime+grace, s.config.Fleet.MaxTTL()), time.Now()}
+	a := authorization{s, call, w, via, min(lifetime+grace, s.config.Fleet.MaxTTL()), time.Now(), false}
 	switch known := s.table.stateOf(call); {
 	case known.ended:
 		return sessionEnded
+	case known.pass != nil:
+		return a.changePass(ctx, known.edge, *known.pass)
 	case known.holds():
 		return a.change(ctx, known.edge)
 	case w.update, len(w.subscriber) == 0:
 		e, refused := s.locate(ctx, call)
+		if refused == sessionUnknown && slices.ContainsFunc(w.subscriber, s.mayBeUnbooked) {
+			break
+		}
 		if refused != nil {
 			return refused
 		}
@@ -88,17 +95,14 @@ func (a *authorization) open(ctx context.Context, e *edge, subscriber netip.Addr
 		}
 		return refused
 	}
-	class, paths := a.config.Class, [directions]string{a.config.UpPath, a.config.DownPath}
+	class := a.config.Class
 	if a.wish.emergency {
 		class = cmp.Or(a.config.EmergencyClass, class)
 	}
 	wanted = wanted.stamped(stamp{}.after(a.wish))
+	whole, asked := a.ttl, pass{Terms: wanted, Owner: owner, Class: class, Replaces: earlier.key}
 	reserve := func() []*v1.Operation {
-		return append(earlier.release(), both(func(d direction) *v1.Operation {
-			return &v1.Operation{Call: &v1.Operation_Reserve{Reserve: &v1.ReserveRequest{
-				Id: k.id(d), Path: paths[d], Kbps: wanted[d].Kbps, Group: wanted[d].Group, Class: class, Owner: owner, Ttl: durationpb.New(a.ttl), Wait: wait,
-			}}}
-		})...)
+		return append(earlier.release(), a.reserve(k, &asked, durationpb.New(a.ttl), wait)...)
 	}
 	o := a.applyWithTTL(ctx, e, time.Now().Add(retryTime), reserve)
 	// An edge that is cut off may have the quota, but promises less time the longer that lasts.
@@ -116,7 +120,14 @@ func (a *authorization) open(ctx context.Context, e *edge, subscriber netip.Addr
 		return granted
 	case o.ok(), o.is(codes.AlreadyExists): // Another attempt has opened it, or another gateway has changed it since.
 		return a.change(ctx, e)
+	case o.rejection.GetAdvisory():
+		a.ttl = whole
+		return a.letThrough(e, asked)
 	case o.culprit >= 0 && o.is(codes.FailedPrecondition, codes.DataLoss):
+		var outlived bool
+		if a.table.locked(func() { outlived = !a.session.ended && a.hasOutlivedBooking(a.session) }); outlived {
+			return a.letThrough(e, asked)
+		}
 		return sessionEnded
 	}
 	a.table.locked(func() {
@@ -179,7 +190,7 @@ func (a *authorization) grant(e *edge, o outcome, left time.Duration, owed *unwr
 		call.place(e)
 		call.grantedAs(o)
 		call.served, call.request, call.strays, call.unwritten = a.via, a.wish.id, nil, owed
-		call.doubt = doubt{}
+		call.doubt, call.pass = doubt{}, nil
 		if !call.cut.IsZero() && o.terms().stamp().last() != a.wish.digest {
 			left = min(left, time.Until(call.cut))
 		}

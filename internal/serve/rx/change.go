@@ -96,6 +96,11 @@ func (a *authorization) changeFrom(ctx context.Context, e *edge, known state, be
 	switch {
 	case o.ok() && renewed:
 		return a.grant(e, o, a.left(), nil)
+	case o.ok() && a.advised:
+		a.table.locked(func() { a.session.grantedAs(o) })
+		return a.letThrough(e, passFrom(o, o.terms()))
+	case o.rejection.GetAdvisory() && !moved:
+		return a.letThrough(e, passFrom(before, wanted))
 	case o.ok():
 		return a.grant(e, o, a.until(before.ends), nil)
 	case o.is(codes.Aborted):
@@ -142,7 +147,7 @@ func (a *authorization) write(ctx context.Context, e *edge, before outcome, want
 		if o.ok() || o.culprit < len(modify) || o.unsure {
 			return o, true
 		}
-		if o.culprit == len(modify) && o.rejection != nil {
+		if a.advised = o.rejection.GetAdvisory(); o.culprit == len(modify) && o.rejection != nil {
 			// The batch stopped at the first direction. The other's links must count this call too, or a second would give way there.
 			e.applyUntil(ctx, time.Time{}, []*v1.Operation{a.extend(down), a.extend(up)})
 		}

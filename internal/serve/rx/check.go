@@ -17,6 +17,10 @@ const electionTime, movePause = 5 * time.Second, 500 * time.Millisecond
 // check asks the edge how a session stands, and acts only on its answer. The gateway's memory and clock end no call,
 // since another gateway may have renewed or changed it unseen.
 func (s *Server) check(ctx context.Context, call *session, known state) {
+	if known.pass != nil {
+		s.pursuePass(ctx, call, known)
+		return
+	}
 	c := checkup{Server: s, call: call, known: known, asked: time.Now()}
 	c.found = known.edge.read(ctx, time.Time{}, call.key, known)
 	why, again := c.judge(ctx)
@@ -28,7 +32,7 @@ func (s *Server) check(ctx context.Context, call *session, known state) {
 	defer s.table.mu.Unlock()
 	call.hesitated, call.awaitsQuota = c.hesitates, c.awaitsQuota
 	switch {
-	case call.ended:
+	case call.ended, s.hasOutlivedBooking(call):
 	case why != "":
 		s.abort(call, why)
 		call.owed.release = why == expired && c.found.ok() // It would have gone by itself, had the edge been able to shorten it.
@@ -108,6 +112,9 @@ func (c *checkup) makeUp(ctx context.Context) (why cause, again time.Duration) {
 
 // judgeStranded spares the calls of an edge that is being retired. They read as stranded because it has no paths any more.
 func (c *checkup) judgeStranded(ctx context.Context) (why cause, again time.Duration) {
+	if c.onTrial(c.known.edge.id, c.found.held[up].GetClass()) {
+		return "", retryDebts
+	}
 	isDown := func(link string) bool { return slices.Contains(c.losses.Load().GetDownLinks(), link) }
 	switch own, err := c.known.edge.ownPlan(ctx); {
 	case err != nil:

@@ -33,6 +33,7 @@ type entry struct {
 	Strays       []tag
 	Wrote        tag
 	Unwritten    *unwritten
+	Pass         *pass
 
 	Granted, Ended, Release bool
 	Abort                   cause
@@ -55,7 +56,7 @@ func (t *table) entryOf(s *session) entry {
 		e.Legs[d], e.Live[d] = l.sighting, l.live
 	}
 	e.Doubts, e.Until, e.Strays, e.Unwritten = slices.Clone(s.doubts), t.uptimeAt(s.expires), slices.Clone(s.strays), s.unwritten
-	e.Wrote, e.Granted, e.Ended, e.Release = s.wrote, s.granted, s.ended, s.owed.release
+	e.Wrote, e.Granted, e.Ended, e.Release, e.Pass = s.wrote, s.granted, s.ended, s.owed.release, s.pass
 	if s.owed.abort != nil {
 		e.Abort = s.owed.abort.cause
 	}
@@ -107,7 +108,7 @@ func (s *Server) recallSession(call *session, e *edge, saved entry) {
 	if saved.Until != 0 {
 		call.expires = s.table.epoch.Add(time.Duration(saved.Until))
 	}
-	if saved.Unwritten != nil {
+	if call.pass = saved.Pass; saved.Unwritten != nil || saved.Pass != nil {
 		call.suspect(0)
 	}
 	if saved.Ended && saved.Abort != stranded { // Its edge will show whether it is stranded still.

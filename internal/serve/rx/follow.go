@@ -213,8 +213,10 @@ func (s *Server) note(e *edge, page edgePage, event *v1.Event) (fitted bool) {
 	case v1.Kind_KIND_RELEASED:
 		s.noteRelease(call, d, event)
 	case v1.Kind_KIND_EXPIRED:
-		call.legs[d].live = false
-		s.abort(call, expired)
+		if !s.outlivesBooking(call, d, r) {
+			call.legs[d].live = false
+			s.abort(call, expired)
+		}
 	case v1.Kind_KIND_DROPPED:
 		call.legs[d].live = false
 		s.abort(call, lost)

@@ -10,8 +10,8 @@ import (
 )
 
 type metrics struct {
-	answers, aborts *prometheus.CounterVec
-	searches        prometheus.Counter
+	answers, aborts    *prometheus.CounterVec
+	searches, advisory prometheus.Counter
 }
 
 func newMetrics(s *Server) *metrics {
@@ -25,9 +25,10 @@ func newMetrics(s *Server) *metrics {
 	m := &metrics{
 		answers:  factory.NewCounterVec(prometheus.CounterOpts{Name: "answers_total", Help: "Answers to peers, by the request and its Diameter result code."}, []string{"request", "result"}),
 		aborts:   factory.NewCounterVec(prometheus.CounterOpts{Name: "aborts_total", Help: "Calls that a peer was told to end."}, []string{"cause"}),
+		advisory: factory.NewCounter(prometheus.CounterOpts{Name: "advisory_total", Help: "Requests that were granted although the edge had not booked them, under enforce: false."}),
 		searches: factory.NewCounter(prometheus.CounterOpts{Name: "searches_total", Help: "Sessions that every edge had to be asked for."}),
 	}
-	for _, why := range []cause{stranded, expired, released, lost, unconfirmed, notRaised} {
+	for _, why := range []cause{stranded, expired, released, lost, unconfirmed, notRaised, enforced} {
 		m.aborts.WithLabelValues(string(why))
 	}
 	return m

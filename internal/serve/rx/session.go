@@ -52,6 +52,7 @@ type state struct {
 	doubt       doubt
 	wrote       tag // This gateway last had the edge record this stamp.
 	unwritten   *unwritten
+	pass        *pass
 	awaitsQuota time.Time // It has been stranded since then, for want of a steward's answer.
 	hesitated   bool      // The last check held an abort back.
 
@@ -74,7 +75,7 @@ type debts struct {
 
 func (s *state) holds() bool { return s.legs[up].live || s.legs[down].live }
 
-func (s *state) isActive() bool { return s.holds() && !s.ended }
+func (s *state) isActive() bool { return (s.holds() || s.pass != nil) && !s.ended }
 
 func (s *session) place(e *edge) {
 	if s.edge == e {

@@ -155,7 +155,7 @@ func (t *table) end(s *session, owed debts) {
 		t.aborting[owed.abort.id] = s
 	}
 	now := time.Now()
-	s.ended, s.touched, s.owed, s.due, s.strays, s.unwritten = true, now, owed, now, nil, nil
+	s.ended, s.touched, s.owed, s.due, s.strays, s.unwritten, s.pass = true, now, owed, now, nil, nil, nil
 }
 
 func (t *table) forget(s *session) {

@@ -23,6 +23,7 @@ const (
 	lost        cause = "lost"        // Its edge has lost it, a change to it, or the quota for it.
 	unconfirmed cause = "unconfirmed" // Its edge did not answer a request that may have taken effect.
 	notRaised   cause = "refused"     // Its peer hangs up at a refused raise, and would leave the old rates reserved.
+	enforced    cause = "enforced"    // It was let through on advice, and now its rejection is enforced.
 )
 
 // abort is an Abort-Session-Request that has not been answered.

@@ -133,6 +133,9 @@ func rejection(a *call.Answer) *v1.Rejection {
 	if a.EarlierMayBeLive() {
 		r.EarlierMayBeLive = new(true)
 	}
+	if a.Advisory {
+		r.Advisory = new(true)
+	}
 	if a.Reason == call.OverLimit {
 		r.Limit = new(limitKinds[a.Limit])
 	}

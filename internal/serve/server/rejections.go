@@ -62,6 +62,7 @@ type verdict struct {
 	outcome                      call.Outcome
 	reason                       call.Reason
 	limit                        call.Limit
+	advisory                     bool
 	tenant                       unit.Tenant
 	class, path, link, fullClass string
 }
@@ -80,7 +81,7 @@ func kept(text string) string {
 func (rs *rejections) add(op call.Op, a *call.Answer) {
 	asked := &a.Reservation
 	r := recentRejection{
-		verdict: verdict{op, a.Outcome, a.Reason, a.Limit, unit.Tenant(kept(string(asked.Tenant))), kept(asked.Class), kept(asked.Path), a.Link, a.Class},
+		verdict: verdict{op, a.Outcome, a.Reason, a.Limit, a.Advisory, unit.Tenant(kept(string(asked.Tenant))), kept(asked.Class), kept(asked.Path), a.Link, a.Class},
 		id:      kept(asked.ID), owner: kept(asked.Owner), cause: kept(a.Cause), rate: asked.Rate, retryAfter: a.RetryAfter, edgeTime: a.EdgeTime, inDoubt: a.InDoubt, at: time.Now(), times: 1,
 	}
 	rs.mu.Lock()
@@ -170,7 +171,7 @@ func (r *recentRejection) message() *v1.RecentRejection {
 		At: timestamppb.New(r.at), Count: r.times, Call: callNames[r.op], Tenant: string(r.tenant), Owner: r.owner, Id: r.id,
 		Class: r.class, Path: r.path, Kbps: uint32(r.rate),
 	}
-	a := &call.Answer{Outcome: r.outcome, Reason: r.reason, Limit: r.limit, Link: r.link, Class: r.fullClass, RetryAfter: r.retryAfter, EdgeTime: r.edgeTime, InDoubt: r.inDoubt, Cause: r.cause}
+	a := &call.Answer{Outcome: r.outcome, Reason: r.reason, Limit: r.limit, Link: r.link, Class: r.fullClass, RetryAfter: r.retryAfter, EdgeTime: r.edgeTime, InDoubt: r.inDoubt, Advisory: r.advisory, Cause: r.cause}
 	if failed(a) {
 		m.Result = &v1.RecentRejection_Error{Error: errorMessage(a)}
 	} else {
