@@ -46,6 +46,7 @@ type Directory struct {
 	generation, version uint32
 	maxTTL              time.Duration
 	classes             []string
+	classesOnTrial      []string
 	abandoned           []*v1.AbandonedEdge
 	listsAbandoned      bool
 	servesEnsure        bool
@@ -63,7 +64,7 @@ type Directory struct {
 func NewDirectory(m *v1.Directory) (*Directory, error) {
 	d := &Directory{
 		cluster: m.Cluster, generation: m.Generation, version: m.Version, maxTTL: m.MaxTtl.AsDuration(), classes: m.Classes,
-		abandoned: m.AbandonedEdges, listsAbandoned: m.ListsAbandonedEdges, servesEnsure: m.ServesEnsure,
+		abandoned: m.AbandonedEdges, listsAbandoned: m.ListsAbandonedEdges, servesEnsure: m.ServesEnsure, classesOnTrial: m.ClassesOnTrial,
 		byID: map[string]*Node{}, byStandby: map[string]*Node{}, byPrefix: map[netip.Prefix]*Node{}, lengths: map[int][]int{}, replaced: make(chan struct{}),
 	}
 	for _, listed := range m.Nodes {

@@ -32,6 +32,7 @@ const (
 	putBack           // The edge has lost a Modify. The renewal counts only once the terms are back.
 	look              // An extend was refused, maybe for terms that a lost Modify had replaced.
 	shutOut           // The owner's Modify went unanswered. One that keeps the terms moves the revision, so that it cannot land later.
+	askAnew           // It has no reservation, and goes on by an advisory rejection.
 )
 
 // endsWith reports whether a step's error means that the edge has no such reservation, and will not admit it again.
@@ -52,6 +53,7 @@ type renewal struct {
 	expiry  *time.Timer // A timer of its own reports the loss, whatever a call is doing.
 	failure error       // Why the last step failed, if it did.
 	refused bool        // The edge has turned it away since it was last renewed.
+	excuse  excuse
 
 	first uint64 // The session began at this revision.
 	terms terms
@@ -90,6 +92,10 @@ func (r *renewal) obstacle() string {
 // operation returns the next step. Each names a revision, so it may cross the owner's own Modify or Release.
 func (s *Session) operation() *v1.Operation {
 	r := &s.renewal
+	if wish := r.excuse.wish; wish != nil {
+		r.step, r.outdated, r.excuse.mayHold = askAnew, false, true
+		return &v1.Operation{Call: &v1.Operation_Reserve{Reserve: wish}}
+	}
 	if r.named != r.terms.Revision { // The owner has set the terms meanwhile, so there may be nothing to mend.
 		r.step, r.named = extend, r.terms.Revision
 	}
@@ -221,6 +227,7 @@ func (s *Session) extendedUntil(sent time.Time, ttl time.Duration, shown *v1.Res
 func (s *Session) renewed(until time.Time) time.Duration {
 	r := &s.renewal
 	r.until, r.step, r.ttl, r.refused = until, extend, s.ttl, false
+	r.excuse.advice, r.excuse.until = nil, time.Time{}
 	left := s.client.renewer.setExpiry(s)
 	pause := left / 3
 	if r.open != nil {

@@ -96,11 +96,17 @@ func newRenewer(edge v1.AdmissionServiceClient) *renewer {
 func (n *renewer) add(s *Session, until time.Time) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	s.renewal.until = until
+	n.enrol(s, func() time.Duration { return s.renewed(until) })
+}
+
+// enrol needs the lock. The function sets the session's timer, and returns the pause before its first step.
+func (n *renewer) enrol(s *Session, begin func() time.Duration) {
 	if !n.watching {
 		n.lastLead = n.lead()
 	}
-	s.renewal.expiry = time.AfterFunc(n.timeTo(until), func() { n.expire(s) })
-	n.rest(s, s.renewed(until))
+	s.renewal.expiry = time.AfterFunc(n.timeTo(s.renewal.ends()), func() { n.expire(s) })
+	n.rest(s, begin())
 	n.learnClock(s)
 	n.send()
 	if n.sessions[s] = true; !n.watching {
@@ -185,7 +191,7 @@ func (n *renewer) expire(s *Session) {
 	defer n.mu.Unlock()
 	switch {
 	case s.Err() != nil:
-	case n.timeTo(s.renewal.until) > 0:
+	case n.timeTo(s.renewal.ends()) > 0:
 		n.setExpiry(s)
 	default:
 		s.lose(cmp.Or(n.failure, s.renewal.failure, errNoAnswer))
@@ -384,6 +390,10 @@ func (n *renewer) take(s *Session, sent time.Time, result *v1.Result) {
 		err = rejectedError(result.GetRejected())
 	case shown == nil && err == nil:
 		err = errors.New("the edge neither admitted nor rejected")
+	}
+	if pause, taken := s.takeExcused(sent, shown, err); taken {
+		n.rest(s, pause)
+		return
 	}
 	if s.renewal.step.endsWith(err) {
 		if n.timeTo(s.renewal.until) <= 0 { // The answer has overtaken the expiry's timer, and must not hide why no renewal came in time.

@@ -28,6 +28,9 @@ type RejectedError struct {
 	// Repeat the call, or release the id.
 	EarlierMayBeLive bool
 
+	// Advisory says that the topology has enforce: false here. Nothing was booked, but the traffic is to go ahead. A Session sees to that by itself.
+	Advisory bool
+
 	Standing Standing // Only Ensure sets it.
 }
 
@@ -52,7 +55,7 @@ func (e *RejectedError) Error() string {
 
 func rejectedError(r *v1.Rejection) *RejectedError {
 	return &RejectedError{
-		Reason: r.Reason, Link: r.Link, Class: r.Class, RetryAfter: r.RetryAfter.AsDuration(), Limit: r.GetLimit(),
+		Reason: r.Reason, Link: r.Link, Class: r.Class, RetryAfter: r.RetryAfter.AsDuration(), Limit: r.GetLimit(), Advisory: r.GetAdvisory(),
 		EarlierMayBeLive: r.GetEarlierMayBeLive() || r.Reason == v1.Reason_REASON_CATCHING_UP, // During an upgrade, an edge of 0.8.0 says it only by the reason.
 	}
 }

@@ -35,6 +35,9 @@ var errAnothers = reason.NotLive.New("the revision is not one of this session's 
 // The reservation is held for as long as Done is open, unless somebody else releases it, which the next renewal finds.
 // Done closes no later than the expiry that the edge stated, whatever this machine's wall clock says. On Linux and macOS,
 // a machine that was suspended past the expiry finds that out within 100 ms of waking.
+//
+// Where the topology has enforce: false, a rejection neither refuses nor ends a session, and fails no Modify. The session
+// goes on asking, and Advice says so. It is lost once the rejection is enforced, or after one ttl without an answer.
 type Session struct {
 	client *Client
 	ttl    time.Duration
@@ -56,6 +59,9 @@ func (c *Client) StartSession(ctx context.Context, request *v1.ReserveRequest) (
 	var sent time.Time
 	var header metadata.MD
 	answer, err := ask(ctx, c, &tried, c.dated(timed(c, &sent, c.Admission.Reserve, grpc.Header(&header))), request)
+	if advice := adviceIn(err); advice != nil {
+		return c.by(routeOf(ctx, request, header, &v1.Reservation{Tenant: request.Tenant})).startUnbooked(ctx, request, sent, advice), nil
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +107,8 @@ func timed[Q, A any](c *Client, sent *time.Time, call method[Q, A], more ...grpc
 	}
 }
 
-// Reservation returns the reservation as the edge last showed it. It must not be modified.
+// Reservation returns the reservation as the edge last showed it. While there is none, under enforce: false, it has
+// the terms that are asked for, and no revision or expiry. It must not be modified.
 func (s *Session) Reservation() *v1.Reservation { return s.shown.Load() }
 
 // Done is closed once the reservation is lost or released. Its traffic must then stop.
@@ -123,6 +130,10 @@ func (s *Session) Modify(ctx context.Context, request *v1.ModifyRequest) (*v1.Re
 	case <-ctx.Done():
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
+	return s.modifyOrGoAhead(ctx, request)
+}
+
+func (s *Session) modifyBooked(ctx context.Context, request *v1.ModifyRequest) (*v1.Reservation, error) {
 	latest, start := s.client.renewer.modifying(s)
 	from, r, err := s.modify(ctx, latest, start, request)
 	if status.Code(err) == codes.DataLoss && s.Err() == nil {
@@ -182,6 +193,5 @@ func (s *Session) modifyAt(ctx context.Context, latest terms, from *v1.Reservati
 // fails, the reservation expires by itself.
 func (s *Session) Release(ctx context.Context) error {
 	s.client.renewer.remove(s, ErrReleased)
-	own := s.client.renewer.termsOf(s)
-	return s.client.release(ctx, &v1.ReleaseRequest{Id: own.Id, Tenant: own.Tenant, Revision: own.Revision})
+	return s.client.release(ctx, s.client.renewer.releaseOf(s))
 }

@@ -19,9 +19,9 @@ func (n *renewer) now() time.Time {
 
 func (n *renewer) timeTo(t time.Time) time.Duration { return t.Sub(n.now()) }
 
-// setExpiry has a session's timer go off by its expiry, and returns the time to that.
+// setExpiry has a session's timer go off by its end, and returns the time to that.
 func (n *renewer) setExpiry(s *Session) (left time.Duration) {
-	left = n.timeTo(s.renewal.until)
+	left = n.timeTo(s.renewal.ends())
 	s.renewal.expiry.Reset(left - stopwatch.Slew(left))
 	return left
 }

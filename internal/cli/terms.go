@@ -109,6 +109,9 @@ func whyRejected(r *v1.Rejection) string {
 	if r.Class != "" {
 		why = fmt.Sprintf("%s (this is about the limit of class %s)", why, printable(r.Class))
 	}
+	if r.GetAdvisory() {
+		why += " (only as advice, under enforce: false)"
+	}
 	return why
 }
 
@@ -157,6 +160,9 @@ func explainRejection(rejected *client.RejectedError) (*v1.Rejection, error) {
 	advice := "The rate is above its whole capacity or limit, so it can never fit"
 	if !rejected.NeverFits() {
 		advice, rejection.RetryAfter = fmt.Sprint("Try again after ", rejected.RetryAfter.Round(time.Millisecond)), durationpb.New(rejected.RetryAfter)
+	}
+	if rejected.Advisory {
+		rejection.Advisory = new(true)
 	}
 	if rejected.EarlierMayBeLive {
 		rejection.EarlierMayBeLive = new(true)
