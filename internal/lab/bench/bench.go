@@ -42,6 +42,9 @@ type Config struct {
 	// and one that is not ready after ReadyWait is used as it is.
 	OwnEdges bool
 
+	// FollowEvents has the clients read every event, for the judge to set beside the answers. A fibre cut has them do so anyway.
+	FollowEvents bool
+
 	// CheckLinks compares the edges' links with the workload's, for a cluster that was not made from it.
 	CheckLinks bool
 
@@ -129,7 +132,11 @@ func (b *Bench) connect(ctx context.Context) error {
 		if address == "" {
 			return fmt.Errorf("the cluster has no api address for %s, which the workload has", e.Name)
 		}
-		point, err := dial(ctx, address, b.cfg.Transport, b.cfg.Client)
+		options := b.cfg.Client
+		if other := e.Partner; other != nil && *other > id { // A standby's own endpoint only reads its status and its metrics.
+			options.Standby = b.cfg.Addresses[b.rec.Network.Edges[*other].Name]
+		}
+		point, err := dial(ctx, address, b.cfg.Transport, options)
 		if err != nil {
 			return err
 		}
@@ -138,6 +145,8 @@ func (b *Bench) connect(ctx context.Context) error {
 	}
 	return nil
 }
+
+func (b *Bench) followsEvents() bool { return b.cfg.FollowEvents || b.cfg.Workload.CutsFibre() }
 
 func (b *Bench) loadRows(ctx context.Context) error {
 	w, net := b.cfg.Workload, &b.rec.Network
@@ -199,7 +208,7 @@ func (b *Bench) Replay(ctx context.Context, start time.Time, calendar unit.Time)
 	if b.cfg.TraceOver != nil {
 		b.cfg.TraceOver()
 	}
-	if b.cfg.Workload.CutsFibre() {
+	if b.followsEvents() {
 		b.finishFollowing(ctx)
 	}
 	b.say("Reading back %s ids", report.Count(len(b.rec.Requests)))

@@ -50,6 +50,7 @@ type endpoint struct {
 	token  string
 	client *client.Client
 	http   *http.Client
+	pair   *client.Line // It says where JSON calls go, if the edge has a standby.
 }
 
 func dial(ctx context.Context, address string, t Transport, o client.Options) (*endpoint, error) {
@@ -75,9 +76,15 @@ func dial(ctx context.Context, address string, t Transport, o client.Options) (*
 	case JSON:
 		_ = socket.MakeRoom(16 * connections) // With a lower limit, the generator only stalls now and then.
 		e.conn = &unaryConn{ctx: ctx, call: e.callJSON}
+		if o.Standby != "" {
+			e.pair, err = client.NewLine(address, o)
+		}
 	default:
+		err = fmt.Errorf("the transport is %s, %s or %s, not %q", Stream, Unary, JSON, t)
+	}
+	if err != nil {
 		e.close()
-		return nil, fmt.Errorf("the transport is %s, %s or %s, not %q", Stream, Unary, JSON, t)
+		return nil, err
 	}
 	return e, nil
 }
@@ -94,6 +101,9 @@ func dialQuietly(ctx context.Context, address string) (net.Conn, error) {
 func (e *endpoint) close() {
 	_ = e.client.Close() // fails only if it is closed already
 	e.http.CloseIdleConnections()
+	if e.pair != nil {
+		_ = e.pair.Close()
+	}
 }
 
 func (e *endpoint) doHTTP(req *http.Request) (*http.Response, error) {

@@ -42,7 +42,7 @@ func (b *Bench) play(ctx context.Context) error {
 	})
 	readCtx, stopReading := context.WithCancel(ctx)
 	reading.Go(func() { b.readAfterFaults(readCtx) })
-	if b.cfg.Workload.CutsFibre() {
+	if b.followsEvents() {
 		reading.Go(func() { b.eachEdge(func(e *edge) { b.follow(readCtx, e) }) })
 	}
 	b.pace(ctx, first)

@@ -149,7 +149,7 @@ func (b *Bench) placeOn(ctx context.Context, e *edge, queue []uint32, placed *at
 				return fmt.Errorf("%s refused a standing reservation: %s", e.name, a.GetError().GetMessage())
 			}
 		}
-		if b.cfg.Workload.CutsFibre() {
+		if b.followsEvents() {
 			b.catchUp(ctx, e) // an edge keeps only so many events
 		}
 		if !sleep(ctx, wait) {

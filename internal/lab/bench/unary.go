@@ -3,13 +3,13 @@ package bench
 import (
 	"bytes"
 	"context"
-	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"sync"
+	"syscall"
 	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -17,6 +17,8 @@ import (
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
+	"headroom/client"
+	"headroom/internal/serve/message"
 )
 
 // maxCalls is how many calls are under way to one edge. Each has a goroutine, and a backlog of those
@@ -151,12 +153,27 @@ func (e *endpoint) callJSON(ctx context.Context, op *v1.Operation) (proto.Messag
 	return e.post(ctx, v1.AdmissionService_Get_FullMethodName, op.GetGet(), new(v1.GetResponse))
 }
 
-func (e *endpoint) post(ctx context.Context, method string, request, response proto.Message) (proto.Message, error) {
+// post sends a call again only if it has missed the leader of a pair, and so had no effect.
+func (e *endpoint) post(ctx context.Context, method string, request, response proto.Message) (answer proto.Message, err error) {
+	if e.pair == nil {
+		return e.postTo(ctx, e.url+method, request, response)
+	}
+	e.pair.Pursue(ctx, func(lead *client.Lead) (missed bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(lead.Context(), cancel)()
+		answer, err = e.postTo(ctx, lead.Node().URL+method, request, response)
+		return api.IsNotLeader(err) || errors.Is(err, syscall.ECONNREFUSED)
+	})
+	return answer, err
+}
+
+func (e *endpoint) postTo(ctx context.Context, url string, request, response proto.Message) (proto.Message, error) {
 	body, err := protojson.Marshal(request)
 	if err != nil {
 		return nil, err
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, e.url+method, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -172,12 +189,5 @@ func (e *endpoint) post(ctx context.Context, method string, request, response pr
 	if resp.StatusCode == http.StatusOK {
 		return response, protojson.Unmarshal(body, response)
 	}
-	failure := struct {
-		Code    connect.Code
-		Message string
-	}{Code: connect.CodeUnknown}
-	if err := json.Unmarshal(body, &failure); err != nil {
-		return nil, err
-	}
-	return nil, status.Error(codes.Code(failure.Code), failure.Message)
+	return nil, message.ReadErrorJSON(body)
 }
