@@ -13,7 +13,7 @@ import (
 
 // undecided answers a request that no run can decide. A Reserve is rejected, so that its caller need not wait for the start.
 func (r *Runner) undecided(request *call.Request) *call.Answer {
-	if _, paired := r.plan.Partner(r.machine); paired { // The other machine may know the id.
+	if _, paired := r.plan.Partner(r.machine); paired || r.machine != r.self { // The other machine may know the id.
 		return &call.Answer{Outcome: call.NotLeader, Cause: "this machine does not lead its edge now: it is waiting for " + cmp.Or(r.progress().Waiting, "the other machine to take over")}
 	}
 	switch r.ended {

@@ -68,6 +68,7 @@ func (t *trial) tally() {
 		"messages lost":                t.Net.Lost,
 		"messages repeated":            t.Net.Repeated,
 		"messages delayed":             t.Net.Delayed,
+		takeovers:                      seen.Takeovers,
 		"breaks":                       seen.Breaks,
 		"ids changed in a lost tail":   seen.Undone,
 		tailCalls:                      seen.TailCalls,
@@ -86,7 +87,7 @@ func (t *trial) tally() {
 	for _, verdict := range []view.Verdict{view.Resumed, view.ClosedLog, view.BoundDisk, view.Broke} {
 		t.counts[proofPrefix+string(verdict)] += 0
 	}
-	for _, f := range slices.Concat(faults, medleyChanges, medleyCommands, medleyBlows) {
+	for _, f := range slices.Concat(faults, pairPlots, medleyChanges, medleyCommands, medleyBlows) {
 		t.counts[faultPrefix+f.name] += 0
 	}
 }

@@ -23,10 +23,7 @@ const (
 )
 
 // HasPairs reports whether a seed is one of those.
-func HasPairs(seed uint64) bool { return pairedShare > 0 && seed%4 >= 4-pairedShare && !drawFocus(randOf(seed)).longTerms() }
-
-// pairedShare is how many seeds in four.
-const pairedShare = 0
+func HasPairs(seed uint64) bool { return seed%4 == 3 && !drawFocus(randOf(seed)).longTerms() }
 
 var pairPlots = []fault{
 	{"death of a pair's leader", 4, trusted, (*trial).killLeader},

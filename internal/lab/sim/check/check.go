@@ -67,8 +67,8 @@ type Checker struct {
 	dormant     map[*world.Machine]*process
 	excuses     map[*world.Machine]*excuse
 	insisting   map[*world.Machine]insistence
-	unclear     []*reservation         // those whose claims have several routes
-	trial       bool                   // this is a copy that tries one of them, and halts nothing
+	unclear     []*reservation // those whose claims have several routes
+	trial       bool           // this is a copy that tries one of them, and halts nothing
 }
 
 // edge is what the checker knows of one node, and of its standby.
@@ -194,10 +194,7 @@ func (c *Checker) observe(m *world.Machine, n Node) *process {
 	for _, o := range p.waiting {
 		o.accounts = append(o.accounts, p.view.Accounts)
 	}
-	known := len(p.edge.incarnations)
-	if c.follow(p); p.broke() && len(p.edge.incarnations) > known {
-		c.checkPairedBreak(p)
-	}
+	c.follow(p)
 	c.followRun(p)
 	c.followPair(p)
 	c.checkExit(p)

@@ -130,7 +130,7 @@ func (c *Checker) dropHands(p *process) {
 // readSlack takes from a process's view what it could admit now.
 func (c *Checker) readSlack(p *process) {
 	c.dropHands(p)
-	if p.closed() || p.superseded() {
+	if p.closed() || p.superseded() || p.overtaken() {
 		return
 	}
 	for i := range p.view.Accounts {

@@ -40,16 +40,14 @@ func newEventRecord() eventRecord {
 	return eventRecord{shown: map[uint64]shownEvent{}, cursors: map[call.EventCursor]*unit.Mark{}, live: map[string]call.Reservation{}}
 }
 
-func (c *Checker) restoreEvents(in *incarnation) {
+func (c *Checker) restoreEvents(in *incarnation, resequenced uint64) {
 	v, old := &in.events, &in.parent.events
 	maps.Copy(v.shown, old.shown)
 	maps.DeleteFunc(v.shown, func(_ uint64, event shownEvent) bool { return !in.holds(event.saved) })
 	maps.Copy(v.cursors, old.cursors)
 	maps.DeleteFunc(v.cursors, func(_ call.EventCursor, saved *unit.Mark) bool { return !in.holds(saved) })
-	for _, p := range in.edge.processes {
-		if p.view.Written.Incarnation == in.name && p.view.Resequenced != 0 {
-			c.resequence(in, p.view.Resequenced)
-		}
+	if resequenced != 0 {
+		c.resequence(in, resequenced)
 	}
 	if len(v.cursors) > 0 {
 		v.first, v.next, v.whole = old.first, old.first, old.whole

@@ -94,7 +94,7 @@ func (c *Checker) begin(p *process) *incarnation {
 		for _, old := range in.parent.order {
 			c.restore(in.reservation(old.id), old)
 		}
-		c.restoreEvents(in)
+		c.restoreEvents(in, p.view.Resequenced)
 	}
 	return in
 }

@@ -38,7 +38,9 @@ func (c *Checker) noteCheckIn(e *edge, run unit.Mark) {
 	if e.latest[run.Incarnation] = run; run.Incarnation == e.paired.Incarnation && run.Run != e.paired.Run {
 		e.paired = unit.Mark{}
 	}
-	maps.DeleteFunc(c.insisting, func(m *world.Machine, order insistence) bool { return c.plan.EdgeOf(m.ID) == e.id && run.Number > order.basis })
+	maps.DeleteFunc(c.insisting, func(m *world.Machine, order insistence) bool {
+		return c.plan.EdgeOf(m.ID) == e.id && run.Number > order.basis
+	})
 	for _, p := range slices.AppendSeq(slices.Clone(e.processes), maps.Values(c.dormant)) {
 		if p.edge == e && p.overtaken() {
 			c.dropHands(p)
@@ -148,7 +150,7 @@ func (c *Checker) Insisting(m *world.Machine) bool {
 // checkPairedBreak fails a break that the edge's other machine could have spared it.
 func (c *Checker) checkPairedBreak(p *process) {
 	other := c.partner(p.machine)
-	if other == nil || c.Insisting(p.machine) || c.excused(other, p) || c.forgotten(p) {
+	if other == nil || c.Insisting(p.machine) || c.excused(other, p) {
 		return
 	}
 	for m, seen := range p.edge.machines {

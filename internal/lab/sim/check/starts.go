@@ -1,7 +1,6 @@
 package check
 
 import (
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/world"
@@ -50,28 +49,27 @@ func (c *Checker) followRun(p *process) {
 	}
 	if _, known := e.runs[now.Run]; !known {
 		e.runs[now.Run] = run{len(e.runs), p.began, p.view.From, p.view.Run == 0 && now.Number != 0}
-		for m := range e.machines {
-			if m != p.machine {
-				c.ExcuseOn(m)
-			}
+		if p.view.Verdict == view.Mirrored {
+			c.Counts.Takeovers++
 		}
+		c.excuseOthers(p)
 	}
 	p.run, e.newest = now.Run, max(e.newest, now.Number)
 	if p.view.Run == 0 && now.Number != 0 { // It has gone on alone, so its verdict is still to come, even if it has been closed since.
 		return
 	}
-	if had := c.excuses[p.machine]; had != nil && e.runs[now.Run].serial >= had.runs && p.view.Saved.Pos > p.view.From.Pos && now.Number == e.newest {
+	holds := p.view.Pair == nil || e.registered[now.Run] // Until then the other half may go on without it.
+	if had := c.excuses[p.machine]; had != nil && holds && e.runs[now.Run].serial >= had.runs && p.view.Saved.Pos > p.view.From.Pos && now.Number == e.newest {
 		delete(c.excuses, p.machine)
 	}
 }
 
 func (c *Checker) checkBreak(p *process) {
 	c.Counts.Breaks++
-	trusts := func(under *plan.Plan) bool { return under.Nodes[p.edge.id].TrustDisk == plan.TrustAlways }
-	switch had := c.excuses[p.machine]; {
-	case had != nil && !had.onTrust:
-	case had != nil && (!trusts(c.plan) || !trusts(p.readPlan())):
+	switch {
 	case c.forgotten(p):
+	case c.excused(p.machine, p):
+		c.checkPairedBreak(p)
 	default:
 		c.Fail(NeedlessBreak, "nothing has happened to the disk of %v, but it breaks: %s", p.machine, p.view.Start)
 	}

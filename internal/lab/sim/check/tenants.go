@@ -92,7 +92,7 @@ func allowsRoute(p *plan.Plan, plans []*plan.Plan, edge unit.NodeID, r *call.Res
 	just := func(links []unit.LinkID) bool {
 		return len(links) == len(r.Links) && !slices.ContainsFunc(links, func(l unit.LinkID) bool { return !shown(l) })
 	}
-	return slices.ContainsFunc(p.Nodes[edge].Paths, func(path plan.Path) bool {
+	return slices.ContainsFunc(p.Nodes[p.EdgeOf(edge)].Paths, func(path plan.Path) bool {
 		given := tenant.Paths == nil || slices.Contains(tenant.Paths, path.Name)
 		return given && (path.Name == r.Path || r.Path == "" && (just(path.Links) || just(path.Protect)))
 	})

@@ -45,6 +45,8 @@ type clients struct {
 	followers []follower      // by edge; nil unless a fibre is cut
 	refusals  *judge.Refusals
 
+	halfCalled map[uint32]unit.NodeID // by request, if its edge has a standby
+
 	unread    []uint32
 	readsSent time.Duration // when this round of reads began
 	lastTry   bool
@@ -58,10 +60,6 @@ func (p *player) add(row workload.Row) uint32 {
 		p.options.Progress(n)
 	}
 	return uint32(len(p.waiting) - 1)
-}
-
-func (p *player) machineOf(i uint32) *world.Machine {
-	return p.Machines[p.rec.Network.Paths[p.rec.Requests[i].Path].Edge]
 }
 
 // submit must be called within a step of m.
@@ -83,7 +81,7 @@ func (p *player) submit(m *world.Machine, i uint32, op call.Op) {
 }
 
 func (p *player) send(i uint32, op call.Op) {
-	m := p.machineOf(i)
+	m := p.route(i)
 	p.waiting[i] = op
 	if !m.Up() {
 		p.abandon(i)
@@ -195,7 +193,7 @@ func (p *player) sendReleases(slot int) {
 }
 
 func (p *player) batch(i uint32) {
-	edge := p.machineOf(i).ID
+	edge := p.edgeOf(i)
 	p.batches[edge] = append(p.batches[edge], i)
 }
 
@@ -203,7 +201,7 @@ func (p *player) batch(i uint32) {
 // reports whether any are left.
 func (p *player) sendBatches(op call.Op, most int) (left bool) {
 	for edge, all := range p.batches {
-		m, batch := p.Machines[edge], all[:min(most, len(all))]
+		m, batch := p.leadingHalf(unit.NodeID(edge)), all[:min(most, len(all))]
 		if len(batch) == 0 || !m.Running() {
 			continue
 		}
@@ -260,7 +258,7 @@ func (p *player) readBack() {
 }
 
 func (p *player) read(i uint32, a *call.Answer) {
-	if failed := a.Outcome == call.Unavailable || a.Outcome == call.Overloaded; failed && !p.lastTry {
+	if failed := a.Outcome == call.Unavailable || a.Outcome == call.NotLeader || a.Outcome == call.Overloaded; failed && !p.lastTry {
 		p.unread = append(p.unread, i)
 		return
 	}
@@ -274,17 +272,22 @@ func (p *player) abandonEdges(edges []unit.NodeID) {
 		gone[e] = true
 	}
 	for i, op := range p.waiting {
-		if op != 0 && gone[p.machineOf(uint32(i)).ID] {
+		if op != 0 && gone[p.lastCalled(uint32(i))] {
 			p.abandon(uint32(i))
 		}
 	}
 	for _, i := range slices.Sorted(maps.Keys(p.renewing)) {
-		if gone[p.machineOf(i).ID] {
+		if gone[p.lastCalled(i)] {
 			p.renewed(i, record.Reply{})
 		}
 	}
 	for e := range p.followers {
-		p.followers[e].asking = p.followers[e].asking && !gone[e]
+		p.followers[e].asking = p.followers[e].asking && !gone[p.followers[e].asked]
+	}
+	for _, e := range edges {
+		if other, paired := p.plan.Partner(e); paired {
+			p.After(retryPause, func() { p.follow(p.Machines[other]) })
+		}
 	}
 }
 

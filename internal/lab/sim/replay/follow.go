@@ -17,18 +17,26 @@ const followWait = time.Second
 type follower struct {
 	after  call.EventCursor
 	asking bool
+	asked  unit.NodeID
 	missed bool // some were no longer kept
 }
 
 // follow asks an edge for its next events, unless it has been asked already.
 func (p *player) follow(m *world.Machine) {
-	if p.followers == nil || p.followers[m.ID].asking || !m.Up() || p.plan.Nodes[m.ID].StewardMachine {
+	edge := p.plan.EdgeOf(m.ID)
+	if m = p.leadingHalf(edge); p.followers == nil || p.followers[edge].asking || p.plan.Nodes[edge].StewardMachine {
 		return
 	}
-	f := &p.followers[m.ID]
-	f.asking = true
+	if !m.Up() {
+		if p.plan.Nodes[edge].Standby != nil { // Otherwise its next start asks again.
+			p.After(retryPause, func() { p.follow(m) })
+		}
+		return
+	}
+	f := &p.followers[edge]
+	f.asking, f.asked = true, m.ID
 	m.Ask(func() {
-		m.Process.Submit(ticket(uint32(m.ID), call.ListEvents), &call.Request{Op: call.ListEvents, After: f.after, Limit: call.MaxPageSize, Wait: followWait})
+		m.Process.Submit(ticket(uint32(edge), call.ListEvents), &call.Request{Op: call.ListEvents, After: f.after, Limit: call.MaxPageSize, Wait: followWait})
 	})
 }
 

@@ -40,7 +40,7 @@ func (p *player) insist(e workload.Event, try func() bool, done func()) {
 func (p *player) endFences(edges []unit.NodeID) bool {
 	done := true
 	for _, id := range edges {
-		m := p.Machines[id]
+		m := p.leadingHalf(p.plan.EdgeOf(id))
 		if !m.Running() {
 			done = false
 			continue

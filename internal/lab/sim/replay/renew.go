@@ -14,7 +14,7 @@ func (p *player) planRenewal(i uint32, due time.Duration) {
 }
 
 func (p *player) renew(i uint32) {
-	switch m := p.machineOf(i); {
+	switch m := p.route(i); {
 	case p.rec.Requests[i].ReleaseSent != record.Never:
 	case !m.Up():
 		p.renewed(i, record.Reply{})
@@ -25,7 +25,7 @@ func (p *player) renew(i uint32) {
 }
 
 func (p *player) raise(i uint32) {
-	if m := p.machineOf(i); m.Up() {
+	if m := p.route(i); m.Up() {
 		m.Ask(func() { p.submit(m, i, call.Ensure) })
 	}
 }

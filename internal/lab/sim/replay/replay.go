@@ -13,6 +13,7 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/lab/judge"
 	"headroom/internal/lab/record"
@@ -155,7 +156,7 @@ func (p *player) build(w *workload.Workload) error {
 	p.rec.Retries, p.rec.Wait, p.rec.ReadBack = p.options.Retries, p.options.Wait, p.options.ReadBack
 	p.rec.Start, p.rec.Parts, p.refusals = world.Origin, []record.Part{{}}, judge.NewRefusals(&p.rec.Network)
 	p.rec.Habits = p.options.Habits
-	p.renewing = map[uint32]bool{}
+	p.renewing, p.halfCalled = map[uint32]bool{}, map[uint32]unit.NodeID{}
 	if w.CutsFibre() {
 		p.followers = make([]follower, len(p.Machines))
 	}
@@ -168,7 +169,7 @@ func (p *player) start() error {
 		p.After(world.Span{Max: 100 * time.Millisecond}.Draw(p.Rand), func() { p.boot(m) })
 	}
 	unready := func() int {
-		return slices.IndexFunc(p.Machines, func(m *world.Machine) bool { return !m.Up() || !m.Process.(edgeProcess).Edge().Ready })
+		return slices.IndexFunc(p.Machines, func(m *world.Machine) bool { return !hasStarted(m) })
 	}
 	if !p.Await(startLimit, 100*time.Millisecond, func() bool { return unready() < 0 }) && p.err == nil {
 		m, why := p.Machines[unready()], "has exited"
