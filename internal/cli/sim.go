@@ -53,7 +53,7 @@ Scenarios:
 	flags.Lookup("seed").Usage = "seed of the scenario and of the simulator"
 	flags.DurationVar(&options.Refill, "refill", replay.DefaultRefill, "time from an edge's ask to its grant, on a quiet system")
 	flags.StringVar(&options.Policy, "policy", replay.Shipped, "how links are shared: "+strings.Join(replay.Policies(), ", "))
-	for _, name := range strings.Fields("workload scenario edges rate duration hold skew faults outage retries wait topology-wait lowest refill policy report plots record figures") {
+	for _, name := range strings.Fields("workload scenario edges rate duration hold skew faults outage retries wait hint topology-wait lowest refill policy report plots record figures") {
 		cmd.MarkFlagsMutuallyExclusive("chaos", name)
 	}
 	return cmd

@@ -30,6 +30,7 @@ func (f *workloadFlags) register(cmd *cobra.Command) {
 	flags.StringVar(&f.scenario, "scenario", "", "replay the built-in scenario of this `NAME`")
 	flags.Var(&f.retries, "retries", `after "quota on its way": probe (retry once, release at once), keep (retry once) or none`)
 	flags.DurationVar(&f.wait, "wait", 0, "make that retry at once, with this as its wait, and keep what it admits unless --retries says probe")
+	flags.DurationVar(&f.habits.Hint, "hint", 0, "give a Hint this long before each request")
 	flags.DurationVar(&f.habits.TopologyWait, "topology-wait", 0, "set the topology's wait to this, and leave each first try to it")
 	flags.StringVar(&f.lowest, "lowest", "", "let plain requests start at this `RATE`, such as 2Mbps, with an Ensure that is repeated to raise them")
 	flags.BoolVar(&f.outage, "outage", false, "at the peak, kill a tenth of the edges and a steward machine, and cut one more edge off")

@@ -61,6 +61,7 @@ type demand struct {
 	peakShare         float64 // of requests
 	followed, goesOn  float64 // as in clumping, within one refill
 	weight            float64 // what a request counts for, against one whose reject would be false
+	low, lowShare     float64 // so many of the requests can start at so many kbps
 	thrift            float64 // the exponent by which a request counts for less the larger it is
 }
 
@@ -143,7 +144,11 @@ func (u *curve) draw(d *demand, sizes *census, floor, limit unit.Kbps) {
 	add(floor, grades-1)
 	var store [mostSegments]step
 	upTo := 0.0
-	for _, s := range utility(store[:0], d, sizes) {
+	steps := utility(store[:0], d, sizes)
+	if d.lowShare > 0 {
+		steps = withLowStarts(make([]step, 0, mostSegments), steps, d)
+	}
+	for _, s := range steps {
 		upTo += s.size
 		add(kbps(upTo), gradeOf(d.requests*d.weight*s.share/s.size))
 	}

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"math"
 	"time"
 
 	"headroom/internal/core/unit"
@@ -96,6 +97,8 @@ func (s *edgeState) appraise(all *traffic, l *linkState) {
 		goesOn:    all.clumps.goesOn() * clumpTakes,
 		weight:    1 - short*(1-contestedWeight)*min(float64(s.signal.Contested)/100, 1),
 		thrift:    short * thrift,
+		low:       size(kbps(math.Ceil(all.lows.rate))),
+		lowShare:  all.lows.share(),
 	}
 	s.appraised, s.floor, s.limit = true, l.floor, l.limit(&s.demand)
 	s.curve.draw(&s.demand, &all.census, s.floor, s.limit)
@@ -109,6 +112,9 @@ func (s *edgeState) outdated(all *traffic, l *linkState) bool {
 	moved := func(now, was float64) bool { return differs(now, was, redrawAt) }
 	borrows := s.signal.Sizes.Samples < remembered && s.demand.large < float64(all.common.Large)
 	if borrows || s.demand.peak < float64(all.common.Peak) {
+		return true
+	}
+	if math.Abs(all.lows.share()-s.demand.lowShare) > redrawAt-1 {
 		return true
 	}
 	return moved(float64(l.limit(&s.demand)), float64(s.limit)) || moved(float64(l.floor), float64(s.floor)) || moved(all.bias.scale(), s.scale)

@@ -40,6 +40,7 @@ type Estimator struct {
 	turns           turns
 	holds           holds
 	hints           *hints // nil until it has had one
+	lowest          Lowest
 	want, wantLeast unit.Kbps
 
 	told     Signal
@@ -272,7 +273,7 @@ func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 	if (e.told.Need > 0 || toldHinted > 0) && e.holds.total == 0 && unreported > a.High+e.told.Sizes.Mean/2 {
 		m.Send = Quiet // a retry or a hinted request has taken what the steward still thinks is free
 	}
-	forHints, next := e.reviewHints(now)
+	forHints, next := e.reviewHints(now, toldHinted)
 	m.Send, m.Next, e.news = max(m.Send, min(forHints, Quiet)), min(m.Next, next), e.news || forHints == Urgent
 	e.news = e.news || e.told.Trusted && !e.Trusted || e.told.Sizes.Peak > 2*e.sizes.peak // its band may now be too high
 	e.news = e.news || now < e.OffPathUntil && !e.told.OffPath                            // or too low
@@ -337,7 +338,9 @@ func (e *Estimator) Signal(now unit.Mono, used unit.Kbps) Signal {
 		WantLeast: e.wantLeast,
 		OffPath:   now < e.OffPathUntil,
 		Hints:     e.hints.tell(),
+		Lowest:    e.lowest,
 	}
+	e.lowest = Lowest{}
 	if e.Sole {
 		if e.draws.steady == nil {
 			e.draws.steady = &comebacks{}

@@ -15,11 +15,17 @@ import (
 // HintClass is what a hint's slack is worth, in steps of hintClassRatio. Higher is worth more, and no hint has zero.
 type HintClass uint8
 
-const hintClasses = 16
+const (
+	unlikely    HintClass = 1 // Whatever their sizes, these come after all others.
+	hintClasses           = 16
+)
 
 func hintClassOf(perSecond float64, rate unit.Kbps) HintClass {
+	if perSecond < likelyHint {
+		return unlikely
+	}
 	steps := math.Log(perSecond/float64(rate)/leastHintWorth) / math.Log(hintClassRatio)
-	return HintClass(min(max(math.Round(steps), 1), hintClasses-1))
+	return HintClass(min(max(math.Round(steps), float64(unlikely+1)), hintClasses-1))
 }
 
 func (c HintClass) worth() float64 { return hintWorths[c] }
@@ -85,7 +91,7 @@ func (h *Hint) Expect(perSecond float64) (changed bool) {
 		return false
 	}
 	all.regraded = all.regraded || class < h.class
-	all.pleads = all.pleads || class > h.class && perSecond >= likelyHint
+	all.pleads = all.pleads || class > max(h.class, unlikely)
 	h.End()
 	h.class = class
 	sum := &all.byClass[class]
@@ -129,7 +135,7 @@ func (e *Estimator) hinted() (served, told unit.Kbps) {
 }
 
 // reviewHints says whether the steward should hear of the hints although slack is within its band, and when to look again.
-func (e *Estimator) reviewHints(now unit.Mono) (Urgency, unit.Mono) {
+func (e *Estimator) reviewHints(now unit.Mono, told unit.Kbps) (Urgency, unit.Mono) {
 	h, a := e.hints, &e.advice
 	if h == nil || a.Rationed {
 		return Silent, unit.Never
@@ -141,9 +147,9 @@ func (e *Estimator) reviewHints(now unit.Mono) (Urgency, unit.Mono) {
 	}
 	send := Quiet
 	switch h.pleads = h.pleads && unserved; {
-	case h.pleads:
+	case h.pleads, h.regraded && !a.Scarce && told > a.High: // The answer may have it hand back more than its whole band.
 		send = Urgent
-	case !h.regraded || len(h.told) == 0 || !a.Scarce:
+	case !h.regraded || told == 0 || !a.Scarce:
 		return Silent, unit.Never
 	}
 	if now < h.pleadAfter {
@@ -200,15 +206,13 @@ func (a *Allocator) weighHints(now unit.Mono, s *edgeState) {
 		served := min(h.Rate, (room/each+1)/2*each)
 		if s.hinted += served; served < h.Rate {
 			s.hintCut = HintCut{h.Class, served}
-			a.audit = a.audit || served == 0 && s.answer && each > a.link.free && each <= a.link.free+a.hopeFor(s) && isLikely(h.Class, each)
+			a.audit = a.audit || served == 0 && s.answer && each > a.link.free && each <= a.link.free+a.hopeFor(s) && h.Class != unlikely
 			break
 		}
 	}
 	a.hints.count(s, 1)
 	a.stirred = a.stirred || s.hinted > was
 }
-
-func isLikely(c HintClass, rate unit.Kbps) bool { return c.worth()*float64(rate) >= likelyHint }
 
 // roomForHints is the free capacity that is worth less anywhere else than to an edge's hints of one class and size.
 func (a *Allocator) roomForHints(s *edgeState, class HintClass, each unit.Kbps) unit.Kbps {
@@ -218,9 +222,12 @@ func (a *Allocator) roomForHints(s *edgeState, class HintClass, each unit.Kbps) 
 	}
 	room := l.free - a.needs - max(a.loanable()-l.lendable, 0) - s.hinted
 	worth := hintBias * class.worth()
+	if class == unlikely {
+		worth = unlikelyHint / float64(each)
+	}
 	g := gradeOf(worth)
 	stock := a.market.above(g) - s.curve.stock(price{grade: g})
-	if !isLikely(class, each) { // It gets no floor's slack, and nothing that a fault would strand or that a rush would miss.
+	if class == unlikely { // It gets no floor's slack, and nothing that a fault would strand or that a rush would miss.
 		return max(kbps(float64(min(room, a.leanSlack())-stock)*unlikelyShare)-a.hints.total, 0)
 	}
 	for _, served := range a.hints.byClass[class:] {
@@ -229,6 +236,9 @@ func (a *Allocator) roomForHints(s *edgeState, class HintClass, each unit.Kbps) 
 	// A floor bids any price, but no slack prevents more rejects than there are requests.
 	if stock = min(stock, kbps((a.market.requests-s.curve.requests)/worth)); stock < a.common.Mean/2 || a.common.Samples == 0 {
 		stock = 0 // So little would admit nobody.
+	}
+	if each > l.free/2 { // Edges that stay within their bands do not say how busy they are, so it may not leave them bare.
+		stock = max(stock, min(l.floor*unit.Kbps(a.live-1), kbps(promised/2*float64(l.capacity))))
 	}
 	return max(room-stock, 0)
 }

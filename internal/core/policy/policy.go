@@ -38,6 +38,7 @@ type Signal struct {
 	Draws     Draws     `pb:"14" since:"7"`
 	OffPath   bool      `pb:"15" since:"7"` // some of its demand lies on no whole path, so the other links of its paths do not bound it
 	Hints     []Hinted  `pb:"16" since:"8"` // the requests that it has been told to expect, the best class first
+	Lowest    Lowest    `pb:"17" since:"8"`
 }
 
 // Draws is how much slack the demand at a link's only sharer can take before a refill comes.

@@ -12,6 +12,7 @@ type traffic struct {
 	census census
 	clumps clumping
 	bias   bias
+	lows   lowStarts
 	trip   time.Duration
 	tripAt unit.Mono // it last had a sample then
 }
@@ -25,6 +26,7 @@ func (a *Allocator) learn(now unit.Mono, sig *Signal) {
 	a.learnPeak(z)
 	a.trip, a.tripAt = aged(a.trip, now.Sub(a.tripAt)), now
 	a.learnTrip(likelyRefill(sig.Trip.duration()))
+	a.lows.learn(sig)
 	a.census.take(sane(z.Sample))
 	a.clumps.learn(&sig.Timing, float64(sig.Requests)/1000*a.bias.scale(), refill)
 }

@@ -83,7 +83,15 @@ const (
 )
 
 // A link is surely past the promised fill if it was so by this many standard deviations of what has happened since.
-const sureSwings = 2
+const sureSwings = 1
+
+// Streams that can start low.
+const (
+	lowMemory    = 256  // requests
+	lowRise      = 8    // A higher lowest rate counts for so many times as much.
+	lowSteps     = 3    // An edge bids for so many low starts.
+	lowStartCost = 0.05 // A low start counts for this much of a false reject.
+)
 
 // Hints.
 const (
@@ -94,8 +102,9 @@ const (
 	hintClassRatio, leastHintWorth = 4, 1e-9
 	// A hint counts for so many times its worth, since the slack that it takes is also valued for requests that will have hints.
 	hintBias = 2
-	// One that stands for fewer requests a second is unlikely. All of those together get this share of what no edge needs.
-	likelyHint, unlikelyShare = 1, 0.25
+	// One that stands for fewer requests a second is unlikely, and is taken to stand for so few.
+	likelyHint, unlikelyHint = 1, 0.01
+	unlikelyShare            = 0.25 // All of those together get this share of what is worth still less.
 )
 
 // Refills and the age of news.

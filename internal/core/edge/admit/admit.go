@@ -60,6 +60,7 @@ type Desk struct {
 	*charge.Books
 	readers    events.Lobby
 	waits      waits
+	hints      hints
 	budget     budget
 	expected   expected
 	announcing announcement
@@ -175,4 +176,5 @@ func (d *Desk) Count(v *view.Edge) {
 	v.StrandedRate, v.Overdue = d.Router.StrandedRate(), d.Overdue()
 	v.Admits, v.Rejects, v.Admitted = d.admits, d.Rejects, d.admitted
 	v.Tenants, v.Lapsed = d.DescribeTenants(), d.lapsed
+	v.Hints = d.hints.describe()
 }

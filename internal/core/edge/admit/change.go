@@ -97,6 +97,10 @@ func (d *Desk) create(r *call.Request, k book.Key, first book.Entry, state book.
 	} else if late {
 		return &tooLate
 	}
+	d.endHint(k, choices)
+	if d.startsLow(r, choices) {
+		quota.MayStartAt(choices[0].Route.Shares, choices[len(choices)-1].Rate)
+	}
 	d.replaced = charge.Holding{}
 	c, refusal := d.choose(k, choices, &d.replaced, book.Entry{}, patient)
 	if refusal != nil {
@@ -235,6 +239,7 @@ func (d *Desk) modify(r *call.Request, patient bool) *call.Answer {
 	if choices, refusal = d.order(r, k, choices, old); refusal != nil {
 		return refusal
 	}
+	d.endHint(k, choices)
 	return d.change(r, k, choices, old, patient)
 }
 

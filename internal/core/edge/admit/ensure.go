@@ -166,6 +166,7 @@ func (d *Desk) takeWish(r *call.Request, k book.Key, old book.Entry, patient boo
 	if refusal != nil {
 		return refusal
 	}
+	d.endHint(k, choices)
 	wished, met := choices[0].Entry, includes(choices, &old)
 	switch a := d.changeAndRenew(r, k, choices, old, patient); {
 	case a.Outcome == call.OK:

@@ -112,6 +112,8 @@ func (d *Desk) handle(r *call.Request, patient bool) *call.Answer {
 		return d.ensure(r, k, patient)
 	case call.Modify:
 		return d.modify(r, patient)
+	case call.Hint:
+		return d.hint(r, k)
 	case call.Get:
 		return d.get(r)
 	case call.List:

@@ -2,9 +2,9 @@ package admit
 
 import "headroom/internal/core/unit"
 
-// Attend takes the events that requests leave to their readers and their volumes, and returns when there is more.
+// Attend takes the events that requests leave to their readers and their volumes, looks over the hints, and returns when there is more.
 func (d *Desk) Attend(now unit.Mono) unit.Mono {
-	return min(d.Archive.Flush(now), d.readers.Flush(now))
+	return min(d.Archive.Flush(now), d.readers.Flush(now), d.reviewHints(now))
 }
 
 // lull is what the last Work left.
