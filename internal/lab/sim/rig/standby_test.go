@@ -489,9 +489,7 @@ func TestAStandbyIsAddedAndRemovedWhileItsEdgeServes(t *testing.T) {
 
 func TestAStandbyHasAllOfItsEdgesEvents(t *testing.T) {
 	couples(t, plan.TrustNever, func(c *couple) {
-		c.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool { // A backup may lead a steward too.
-			return slices.Contains(c.site(), from) && slices.Contains(c.Plan().Nodes[pairedEdge].Backups, to) && m.Class() == wire.ClassBackup
-		}
+		c.Cut(c.site(), c.Plan().Nodes[pairedEdge].Backups)
 		const changes = 4000
 		for i := range changes {
 			c.Ask(pairedEdge, call.Request{Op: call.Modify, ID: c.kept[0], Rate: unit.Kbps(1 + i%2)}, nil)
@@ -511,5 +509,5 @@ func TestAStandbyHasAllOfItsEdgesEvents(t *testing.T) {
 		if want := uint64(changes + len(c.kept)); next-1 != want {
 			c.failf(check.BadEvents, "there are %d events, not %d", next-1, want)
 		}
-	}, func(s *stage) { s.Memory, s.Check.FewEvents = 256<<10, true })
+	}, func(s *stage) { s.Memory, s.Check.FewEvents = 512<<10, true })
 }
