@@ -50,8 +50,9 @@ const (
 	Stranger  Outcome = "unauthenticated"
 	Hinted    Outcome = "hinted"
 	Shed      Outcome = "resource_exhausted"
-	Uncertain Outcome = "uncertain" // unavailable or unanswered: it may take effect at any later time
-	Unsent    Outcome = "unsent"    // there was no connection, so it never left the client
+	Uncertain Outcome = "uncertain"      // unavailable or unanswered: it may take effect at any later time
+	NotLeader Outcome = "not the leader" // it has had no effect
+	Unsent    Outcome = "unsent"         // there was no connection, so it never left the client
 )
 
 // Terms are a reservation's path, rate and group.
@@ -97,6 +98,8 @@ type Op struct {
 	Intrudes bool          // sent with another tenant's token, and naming the id's tenant
 	LastHop  bool          // a Reserve that names only the last link of its path, which is no path by itself
 	Foretold bool          // a Reserve whose Hint was answered
+	Half     string        // the node of a pair that it was sent to, if it went straight to one
+	Stray    bool          // sent to a half whether or not that led
 	Gateway  string        // the one that it went through, if any
 	Bundle   string        // names the ids that are only ever changed together and alike; those sent at once were one batch
 	Atomic   bool          // that batch was atomic
@@ -123,7 +126,7 @@ func (o Op) Starting() bool { return o.Call == Reserve && o.Reason == CatchingUp
 
 // Decided reports whether the edge answered from its book.
 func (o Op) Decided() bool {
-	return !o.Starting() && o.Outcome != Uncertain && o.Outcome != Unsent && o.Outcome != Hinted && o.Outcome != Shed && o.Outcome != Invalid && o.Outcome != Denied && o.Outcome != Stranger
+	return !o.Starting() && o.Outcome != Uncertain && o.Outcome != Unsent && o.Outcome != NotLeader && o.Outcome != Hinted && o.Outcome != Shed && o.Outcome != Invalid && o.Outcome != Denied && o.Outcome != Stranger
 }
 
 // Choices are the terms that the call would accept, best first.
@@ -150,6 +153,9 @@ func (o Op) String() string {
 	}
 	if o.Gateway != "" {
 		text += " through " + o.Gateway
+	}
+	if o.Half != "" {
+		text += " at " + o.Half
 	}
 	if o.Outcome != Live {
 		return fmt.Sprintf("%s -> %s %s %s", text, o.Outcome, o.Reason, o.Link)
@@ -225,6 +231,7 @@ type EdgeStatus struct {
 	Horizons map[string]time.Duration // by link
 	Backups  []string
 	Fenced   bool
+	Paired   bool
 	Release  string
 }
 
@@ -262,6 +269,7 @@ type Record struct {
 	Exports   []Export
 	Edges     []EdgeStatus
 	Links     []LinkStatus
+	Leads     []Lead
 	Faults    []Fault
 	Exits     []Exit
 	Syncs     []time.Duration // how long syncs of a file on the edges' disk took meanwhile

@@ -82,8 +82,9 @@ type Edge struct {
 	Paths       map[string][]string `json:"paths"`
 	Subscribers []string            `json:"subscribers,omitempty"`
 	// TrustDisk is the topology's trust_disk. Without it, a power loss is a break.
-	TrustDisk bool `json:"trust_disk"`
-	TrustRTC  bool `json:"trust_rtc,omitempty"`
+	TrustDisk bool     `json:"trust_disk"`
+	Standby   *Standby `json:"standby,omitempty"`
+	TrustRTC  bool     `json:"trust_rtc,omitempty"`
 }
 
 // Reach is the longest that a silent edge's quota may stay out of use.

@@ -25,9 +25,9 @@ func (l *Load) Zap() {
 	for i, edge := range l.network.Edges {
 		for n := range boxesPerEdge {
 			for writer := range 1 + n%2 {
-				conn, _ := l.door(edge.ID, (n+writer)*len(l.doors[edge.ID]))
-				send := []transport{conn.unary, conn.overJSON, conn.overStream}[(n+writer)%3]
-				c := caller{l, conn, send, fmt.Sprint(history.Box, n), 2 * time.Second}
+				to, _ := l.door(edge.ID, (n+writer)*len(l.doors[edge.ID]))
+				send := []transport{(*conn).unary, (*conn).overJSON, (*conn).overStream}[(n+writer)%3]
+				c := caller{l, to, send, fmt.Sprint(history.Box, n), 2 * time.Second}
 				random := rand.New(rand.NewPCG(uint64(i), uint64(2*n+writer)))
 				l.workers.Go(func() { c.zap(random) })
 			}
@@ -85,7 +85,7 @@ func (c caller) state(w history.Wish) history.Wish {
 	ctx, cancel := context.WithTimeout(c.ctx, c.timeout)
 	defer cancel()
 	w.Edge, w.ID, w.Gateway, w.Sent = c.conn.edge, c.id, c.conn.gateway, c.Now()
-	result, err := c.send(ctx, op)
+	result, err := c.send(c.conn, ctx, op)
 	if w.Done = c.Now(); err == nil && result.GetOutdated() {
 		w.Outcome, w.Known = history.Outdated, result.GetSequence()
 	} else {

@@ -101,7 +101,7 @@ func (b bundle) look() bool {
 		for i := range len(b.paths) + 1 {
 			ops = append(ops, history.Op{Call: history.Get, ID: b.member(i % len(b.paths))})
 		}
-		if outcome := b.sendAll(ops); outcome != history.Uncertain {
+		if outcome := b.sendAll(ops); outcome != history.Uncertain && outcome != history.NotLeader {
 			return outcome == history.Live
 		}
 		b.sleep(250 * time.Millisecond)

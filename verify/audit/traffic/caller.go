@@ -26,16 +26,18 @@ type caller struct {
 }
 
 func (c caller) call(op history.Op) history.Op {
-	c = c.failedOver()
-	op.Gateway, op.Intrudes = c.conn.gateway, history.TenantOf(c.id) != c.conn.tenant
+	if !op.Stray {
+		c = c.failedOver()
+	}
+	op.Half, op.Gateway, op.Intrudes = c.conn.half, c.conn.gateway, history.TenantOf(c.id) != c.conn.tenant
 	op.Edge, op.ID, op.Original, op.Sent = c.conn.edge, c.id, c.conn.original, c.Now()
 	if c.conn.up() {
 		ctx, cancel := context.WithTimeout(c.ctx, c.timeout)
-		result, err := c.send(ctx, c.request(op))
+		result, err := c.send(c.conn, ctx, c.request(op))
 		if told := result.GetRejected().GetEdgeTime(); told != nil { // The edge has just lost its tail, and wants the call's date.
 			dated := c.request(op)
 			dated.GetReserve().MadeAt = timestamppb.New(told.AsTime().Add(op.Sent - c.Now()))
-			result, err = c.send(ctx, dated)
+			result, err = c.send(c.conn, ctx, dated)
 		}
 		cancel()
 		op.Done = c.Now()
@@ -117,6 +119,8 @@ func (c caller) read(op *history.Op, result *pb.Result, err error) {
 		op.Outcome, op.Reason = history.Uncertain, status.Convert(err).Message()
 		if outcome, ok := definite[status.Code(err)]; ok {
 			op.Outcome = outcome
+		} else if status.Code(err) == codes.Unavailable && strings.HasPrefix(op.Reason, "not the leader:") {
+			op.Outcome = history.NotLeader
 		} else {
 			op.Garbled = status.Code(err) == codes.Internal
 			c.conn.failed.Store(int64(op.Done))

@@ -34,5 +34,5 @@ func (l *Load) callInOrder(c *conn, id string, life []history.Op) {
 		op.Edge, op.ID, op.Place = c.edge, id, i+1
 		ops = append(ops, op)
 	}
-	caller{Load: l, conn: c, timeout: 2 * time.Second}.callBatch(ops, grpc.WaitForReady(true))
+	caller{Load: l, conn: c.leading(), timeout: 2 * time.Second}.callBatch(ops, grpc.WaitForReady(true))
 }

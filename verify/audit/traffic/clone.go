@@ -61,10 +61,10 @@ func (l *Load) AskOriginal(edge string) error {
 		defer original.close() //nolint:errcheck // Nothing depends on it any more.
 		for n := 0; l.sleep(time.Second / (2 * BaseRate)); n++ {
 			s := l.newSession(original, fmt.Sprint("o", n), random.Uint64())
-			s.send, s.timeout = original.unary, 2*time.Second
+			s.send, s.timeout = (*conn).unary, 2*time.Second
 			l.workers.Go(func() {
 				if s.call(s.reserve).Outcome == history.Live {
-					caller{l, clone, clone.unary, s.id, s.timeout}.call(history.Op{Call: history.Get})
+					caller{l, clone, (*conn).unary, s.id, s.timeout}.call(history.Op{Call: history.Get})
 				}
 			})
 		}

@@ -27,7 +27,7 @@ import (
 
 // Access says how to reach the edges.
 type Access struct {
-	URLs     map[string]string // by edge
+	URLs     map[string]string // by edge or standby
 	TLS      *tls.Config       // nil on loopback
 	Token    string            // where there are tenants, one that sees them all
 	Tokens   map[string]string // by tenant
@@ -52,7 +52,7 @@ func withToken(token string) headers {
 }
 
 // transport sends one operation. An error means that no result came back.
-type transport func(context.Context, *pb.Operation) (*pb.Result, error)
+type transport func(*conn, context.Context, *pb.Operation) (*pb.Result, error)
 
 // conn reaches one edge in each way that the API offers. None of them retries.
 type conn struct {
@@ -64,10 +64,13 @@ type conn struct {
 	status    pb.StatusServiceClient
 	queue     chan streamed
 	line      *line
-	original  bool         // it reaches the original of an edge that has been cloned
-	tenant    string       // whose ids its calls name
-	gateway   string       // the one that it goes through, if any
-	other     *conn        // the same through the other gateway
+	original  bool   // it reaches the original of an edge that has been cloned
+	tenant    string // whose ids its calls name
+	gateway   string // the one that it goes through, if any
+	other     *conn  // the same through the other gateway
+	half      string // the node that it reaches, if its edge is a pair
+	twin      *conn  // the same to the other half
+	pair      *pair
 	failed    atomic.Int64 // when a call last went unanswered, on the record's clock
 }
 

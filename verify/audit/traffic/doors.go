@@ -50,7 +50,21 @@ func (l *Load) connect(i int) error {
 		}
 		return c, err
 	}
-	direct, err := open("", "", l.access.URLs[edge], withToken(l.access.Token))
+	both := new(pair)
+	openDirect := func(tenant, token string) (*conn, error) {
+		own, err := open(tenant, "", l.access.URLs[edge], withToken(token))
+		standby := l.network.Edges[i].Standby
+		if err != nil || standby == nil {
+			return own, err
+		}
+		twin, err := open(tenant, "", l.access.URLs[standby.ID], withToken(token))
+		if err == nil {
+			own.half, own.twin, own.pair = edge, twin, both
+			twin.half, twin.twin, twin.pair = standby.ID, own, both
+		}
+		return own, err
+	}
+	direct, err := openDirect("", l.access.Token)
 	if err != nil {
 		return err
 	}
@@ -58,7 +72,7 @@ func (l *Load) connect(i int) error {
 	for n, tenant := range slices.Concat([]history.Tenant{{}}, l.network.Tenants) {
 		token := l.access.Tokens[tenant.ID]
 		if l.network.Tenants != nil {
-			if direct, err = open(tenant.ID, "", l.access.URLs[edge], withToken(token)); err != nil {
+			if direct, err = openDirect(tenant.ID, token); err != nil {
 				return err
 			}
 		}
@@ -88,10 +102,11 @@ func (l *Load) door(edge string, n int) (c *conn, number int) {
 }
 
 // failedOver goes through the other gateway while the caller's own is down, or has just left a call unanswered.
-// What the first still holds can then arrive after later calls.
+// What the first still holds can then arrive after later calls. With no gateway, it goes to the half that leads.
 func (c caller) failedOver() caller {
+	c.conn = c.conn.leading()
 	if c.conn.other != nil && (!c.conn.up() || c.Now() < time.Duration(c.conn.failed.Load())+time.Second) {
-		c.conn, c.send = c.conn.other, c.conn.other.unary
+		c.conn, c.send = c.conn.other, (*conn).unary
 	}
 	return c
 }
@@ -100,7 +115,7 @@ func (c caller) failedOver() caller {
 func (l *Load) readAsTenants(i int) {
 	for n, ways := range l.doors[l.network.Edges[i].ID] {
 		c := ways[(i+n)%len(ways)]
-		l.every(3*time.Second, func() { l.list(c, history.Only(c.tenant), "") })
+		l.every(3*time.Second, func() { l.list(c.leading(), history.Only(c.tenant), "") })
 		l.workers.Go(func() { l.followEvents(c, history.Only(c.tenant), i%2 == 0) })
 	}
 }
@@ -109,7 +124,7 @@ func (l *Load) readAsTenants(i int) {
 func (s *session) intrude() {
 	others := slices.DeleteFunc(slices.Concat(s.doors[s.conn.edge]...), func(c *conn) bool { return c.tenant == s.conn.tenant })
 	c := others[s.random.IntN(len(others))]
-	send := []transport{c.unary, c.overJSON, c.overStream}[s.random.IntN(3)]
+	send := []transport{(*conn).unary, (*conn).overJSON, (*conn).overStream}[s.random.IntN(3)]
 	caller{s.Load, c, send, s.id, time.Second}.call(history.Op{Call: []history.Call{history.Get, history.Release}[s.random.IntN(2)]})
 }
 

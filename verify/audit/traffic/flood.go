@@ -60,7 +60,7 @@ func (c caller) callBatch(ops []history.Op, options ...grpc.CallOption) {
 			result = response.GetResults()[i]
 		}
 		op := &ops[i]
-		op.Gateway, op.Sent, op.Done = c.conn.gateway, sent, done
+		op.Half, op.Gateway, op.Sent, op.Done = c.conn.half, c.conn.gateway, sent, done
 		c.read(op, result, err)
 		c.noteOp(*op)
 	}

@@ -24,7 +24,7 @@ func WithByHand(n history.Network) history.Network {
 
 // Take reserves 60% of ByHand on an edge, and gives the answer and a way to release it.
 func (l *Load) Take(edge, id string, ttl time.Duration) (answer history.Op, release func()) {
-	c := caller{l, l.conns[edge], l.conns[edge].unary, id, 5 * time.Second}
+	c := caller{l, l.conns[edge], (*conn).unary, id, 5 * time.Second}
 	reserve := history.Op{Call: history.Reserve, Asked: mostOfByHand, TTL: ttl}
 	for giveUp := l.Now() + 3*time.Second; answer.Outcome != history.Live && l.Now() < giveUp && l.sleep(25*time.Millisecond); {
 		answer = c.call(reserve)
@@ -59,7 +59,7 @@ func (l *Load) Renew(edge string, ids []string, ttl time.Duration) {
 }
 
 func (l *Load) insist(edge, id string, op history.Op) (admitted bool) {
-	c := caller{l, l.conns[edge], l.conns[edge].unary, id, 5 * time.Second}
+	c := caller{l, l.conns[edge], (*conn).unary, id, 5 * time.Second}
 	for range 20 {
 		if c.call(op).Outcome == history.Live {
 			return true
@@ -75,12 +75,12 @@ func (l *Load) RepeatWaiting() {
 	n := 0
 	l.every(30*time.Millisecond, func() {
 		n++
-		conn := l.conns[l.network.Edges[n%len(l.network.Edges)].ID]
-		c := caller{l, conn, conn.unary, fmt.Sprint("p", n), time.Second}
-		first := history.Op{Call: history.Reserve, Edge: conn.edge, ID: c.id, Asked: mostOfByHand, TTL: 2 * time.Second}
+		to := l.conns[l.network.Edges[n%len(l.network.Edges)].ID]
+		c := caller{l, to, (*conn).unary, fmt.Sprint("p", n), time.Second}
+		first := history.Op{Call: history.Reserve, Edge: to.edge, ID: c.id, Asked: mostOfByHand, TTL: 2 * time.Second}
 		repeat := first
 		first.Wait, first.Repeated, repeat.Repeat = UsualWait, true, true
-		if !conn.up() {
+		if !to.up() {
 			return
 		}
 		c.callTagged([]history.Op{first, repeat}, time.Duration(n%4)*time.Millisecond)

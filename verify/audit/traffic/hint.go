@@ -28,7 +28,7 @@ func (l *Load) Boast(edge, path string, length time.Duration) {
 	route := l.network.Route(edge, path)
 	asked := history.Terms{Path: path, Kbps: l.network.Links[route[len(route)-1]].Capacity / 3}
 	for n, end := 0, l.Now()+length; l.Now() < end && l.sleep(50*time.Millisecond); n++ {
-		caller{l, l.conns[edge], l.conns[edge].unary, fmt.Sprint("boast-", path, n), time.Second}.call(history.Op{Call: history.Hint, Asked: asked})
+		caller{l, l.conns[edge], (*conn).unary, fmt.Sprint("boast-", path, n), time.Second}.call(history.Op{Call: history.Hint, Asked: asked})
 	}
 }
 

@@ -51,13 +51,16 @@ func Start(ctx context.Context, network history.Network, access Access, scale fl
 	for i, edge := range network.Edges {
 		c := l.conns[edge.ID]
 		l.workers.Go(func() { l.arrive(edge.ID, i%3, scale*BaseRate, rand.New(rand.NewPCG(seed, uint64(i)))) })
-		l.every(2*time.Second, func() { l.list(c, history.Everybody, "") })
+		l.every(2*time.Second, func() { l.list(c.leading(), history.Everybody, "") })
 		if network.UpTo != 0 {
-			l.every(time.Second, func() { l.list(c, history.Everybody, owners[0]) })
+			l.every(time.Second, func() { l.list(c.leading(), history.Everybody, owners[0]) })
 			l.workers.Go(func() { l.followEvents(c, history.Everybody, i%2 == 0) })
 		}
 		if network.Tenants != nil {
 			l.readAsTenants(i)
+		}
+		if edge.Standby != nil {
+			l.watchPair(c)
 		}
 		l.every(200*time.Millisecond, func() { l.askEdge(c) })
 	}

@@ -52,7 +52,7 @@ func (s *session) enrich() {
 		return
 	}
 	if s.chance(5) { // on a stream it would hold up the answers behind it
-		s.send, s.reserve.Wait = s.conn.unary, UsualWait
+		s.send, s.reserve.Wait = (*conn).unary, UsualWait
 	}
 	s.vary(&s.reserve)
 }
@@ -76,7 +76,7 @@ func (s *session) vary(op *history.Op) {
 func (l *Load) followEvents(c *conn, scope history.Scope, watches bool) {
 	request := &pb.ListEventsRequest{PageSize: 500}
 	for l.ctx.Err() == nil {
-		page, err := c.admission.List(l.ctx, &pb.ListRequest{PageSize: 1, After: request.GetAfter()})
+		page, err := c.leading().admission.List(l.ctx, &pb.ListRequest{PageSize: 1, After: request.GetAfter()})
 		if err != nil || page.GetIncomplete() && page.GetEventCursor() == "" {
 			l.sleep(50 * time.Millisecond)
 			continue
@@ -118,7 +118,7 @@ func (l *Load) readEvents(c *conn, feed *history.Feed, request *pb.ListEventsReq
 	}
 	if watches {
 		ctx, cancel := context.WithTimeout(l.ctx, time.Second)
-		stream, err := c.admission.WatchEvents(ctx, request)
+		stream, err := c.leading().admission.WatchEvents(ctx, request)
 		for err == nil {
 			var page *pb.ListEventsResponse
 			if page, err = stream.Recv(); err == nil {
@@ -131,7 +131,7 @@ func (l *Load) readEvents(c *conn, feed *history.Feed, request *pb.ListEventsReq
 	defer cancel()
 	for {
 		sent := l.Now()
-		page, err := c.admission.ListEvents(ctx, request)
+		page, err := c.leading().admission.ListEvents(ctx, request)
 		if err != nil {
 			return err
 		}

@@ -17,12 +17,12 @@ type session struct {
 }
 
 func (l *Load) newSession(c *conn, id string, seed uint64) *session {
-	s := &session{caller: caller{Load: l, conn: c, send: c.unary, id: history.Qualified(c.tenant, id), timeout: 2 * time.Second}, random: rand.New(rand.NewPCG(seed, 0))}
+	s := &session{caller: caller{Load: l, conn: c, send: (*conn).unary, id: history.Qualified(c.tenant, id), timeout: 2 * time.Second}, random: rand.New(rand.NewPCG(seed, 0))}
 	switch s.random.IntN(8) {
 	case 0:
-		s.send = c.overJSON
+		s.send = (*conn).overJSON
 	case 1, 2:
-		s.send = c.overStream
+		s.send = (*conn).overStream
 	}
 	if s.chance(50) {
 		s.timeout = 20 * time.Second // outlasts every pause, so that the edge wakes with callers waiting
@@ -197,7 +197,7 @@ func (l *Load) Stand(edge string, count int, terms history.Terms, ttl time.Durat
 	for first := range callers {
 		placing.Go(func() {
 			for n := first; n < count; n += callers {
-				c := caller{l, l.conns[edge], l.conns[edge].overStream, fmt.Sprint("s", n), 2 * time.Second}
+				c := caller{l, l.conns[edge], (*conn).overStream, fmt.Sprint("s", n), 2 * time.Second}
 				reserve := history.Op{Call: history.Reserve, Asked: terms, TTL: ttl}
 				for tries := 0; tries < 10 && c.call(reserve).Outcome != history.Live; tries++ {
 					l.sleep(20 * time.Millisecond)
@@ -213,7 +213,7 @@ func (l *Load) passBaton(id string, link history.Link) {
 	reserve := history.Op{Call: history.Reserve, Asked: history.Terms{Path: id, Kbps: link.Capacity * 6 / 10}, TTL: 3 * time.Second}
 	for n := 0; l.ctx.Err() == nil; n++ {
 		edge := l.conns[link.Baton[n%2]]
-		c := caller{l, edge, edge.unary, fmt.Sprint(id, "-", n), 2 * time.Second}
+		c := caller{l, edge, (*conn).unary, fmt.Sprint(id, "-", n), 2 * time.Second}
 		for giveUp := l.Now() + 5*time.Second; l.Now() < giveUp && l.sleep(25*time.Millisecond); {
 			if c.call(reserve).Outcome == history.Live {
 				break

@@ -40,9 +40,9 @@ func (l *Load) Settle(name string, crowds ...Crowd) (disperse func()) {
 	var over atomic.Bool
 	for i, crowd := range crowds {
 		for n, left := 0, steadyCapacity*crowd.Percent/100; left > 0; n++ {
-			conn, kbps := l.conns[crowd.Edges[n%len(crowd.Edges)]], min(left, []history.Kbps{2000, 5000, 8000, 15_000, 25_000}[n%5])
+			to, kbps := l.conns[crowd.Edges[n%len(crowd.Edges)]], min(left, []history.Kbps{2000, 5000, 8000, 15_000, 25_000}[n%5])
 			left -= kbps
-			c := caller{l, conn, conn.unary, fmt.Sprint(name, "-", i, "-", n), time.Second}
+			c := caller{l, to, (*conn).unary, fmt.Sprint(name, "-", i, "-", n), time.Second}
 			placing.Add(1)
 			staying.Go(func() {
 				l.sleep(steadyTTL / 3 * time.Duration(n%37) / 37)
@@ -50,7 +50,7 @@ func (l *Load) Settle(name string, crowds ...Crowd) (disperse func()) {
 				if crowd.Relayed {
 					reserve.Asked.Group = c.id
 				}
-				l.insist(conn.edge, c.id, reserve)
+				l.insist(to.edge, c.id, reserve)
 				if placing.Done(); crowd.Relayed {
 					c.relayUntil(&over, reserve)
 					return

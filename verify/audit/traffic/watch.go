@@ -37,11 +37,11 @@ func (l *Load) list(c *conn, scope history.Scope, owner string) {
 func (l *Load) askEdge(c *conn) {
 	ctx, cancel := context.WithTimeout(l.ctx, time.Second)
 	defer cancel()
-	reply, err := c.status.GetEdge(ctx, &pb.GetEdgeRequest{})
+	reply, err := c.leading().status.GetEdge(ctx, &pb.GetEdgeRequest{})
 	if err != nil {
 		return
 	}
-	seen := history.EdgeStatus{Edge: c.edge, Done: l.Now(), Release: reply.GetVersion(), Horizons: map[string]time.Duration{}}
+	seen := history.EdgeStatus{Edge: c.edge, Done: l.Now(), Release: reply.GetVersion(), Paired: reply.GetPair().GetPaired(), Horizons: map[string]time.Duration{}}
 	for _, share := range reply.GetShares() {
 		seen.Fenced = seen.Fenced || share.GetFenced()
 		if share.GetHorizon() != nil {
