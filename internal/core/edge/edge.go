@@ -90,7 +90,7 @@ func openEdge(s *site, p *plan.Plan, out *start.Outcome) (*Edge, work.Job) {
 	e.pair.SetPlan(p)
 	e.frames = durable.Open(durable.Config{
 		Self: e.self, Plan: p, Env: e.env, Clock: e.clock, Pacer: e.pacer, Log: e.log, Records: e.records, Events: e.shelf, DiskSpace: e.diskSpace, PlanStalled: e.planStalled,
-		Sums: func() *usage.Table { return e.desk.Usage }, Home: e.quota.HomeLeader, Witnesses: e.quota.TakeWitnesses, Bypassed: e.forbidResuming, Mirror: e.pair,
+		Sums: func() *usage.Table { return e.desk.Usage }, Home: e.quota.HomeLeader, Witnesses: e.quota.TakeWitnesses, Bypassed: e.forbidResuming, Mirror: e.mirror(),
 	}, out.Log, out.Rewritten)
 	e.records.Book.CountIn(e.pacer)
 	e.records.Fit(e.memory)

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"headroom/internal/core/call"
+	"headroom/internal/core/edge/durable"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -52,4 +53,12 @@ func (e *Edge) passOn() {
 	if e.frames.PassOn(); e.frames.End() != before {
 		e.quota.Saved()
 	}
+}
+
+// mirror is nil for an edge that has never had a standby.
+func (e *Edge) mirror() durable.Mirror {
+	if !e.plan.HadStandby(e.self) {
+		return nil
+	}
+	return e.pair
 }

@@ -57,6 +57,7 @@ func (e *Edge) switchTo(a *quota.Adoption, use *usage.Table) {
 	}
 	e.frames.SetPlan(e.plan)
 	e.pair.SetPlan(e.plan)
+	e.frames.Mirror = e.mirror()
 	e.quota.SwitchTo(a, use)
 	e.quota.MarkDown(e.records.Links)
 }

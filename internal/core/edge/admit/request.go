@@ -211,7 +211,9 @@ func (d *Desk) screen(r *call.Request) *call.Answer {
 	return nil
 }
 
-func namesID(op call.Op) bool { return takes(op) || op == call.Release || op == call.Get || op == call.Hint }
+func namesID(op call.Op) bool {
+	return takes(op) || op == call.Release || op == call.Get || op == call.Hint
+}
 
 // Malformed returns the error in a request that no state of the edge could excuse, or nil.
 func Malformed(r *call.Request) *call.Answer {

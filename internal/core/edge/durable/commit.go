@@ -17,7 +17,7 @@ func (l *Frames) Saved(frames int) {
 
 // PassOn gives the backups the frames that have come to count as synced. It belongs in the step that has released their answers.
 func (l *Frames) PassOn() {
-	l.leads = l.leads || l.shipping && !l.Mirror.Muted()
+	l.leads = l.leads || l.shipping && !l.muted()
 	frames := 0
 	for frames < len(l.inFlight) && l.inFlight[frames].End.Pos <= l.Log.Synced() {
 		frames++
@@ -40,7 +40,7 @@ func (l *Frames) ship(frames int) {
 	if l.closeShipped() {
 		l.Shipper.Finish()
 	}
-	if !l.Mirror.Muted() {
+	if !l.muted() {
 		l.Shipper.Ship(l.Clock.Mono())
 	}
 }
@@ -62,7 +62,7 @@ func (l *Frames) Commit(now, frameAt unit.Mono) unit.Mono {
 		l.Log.Abandon(&commitlog.NotSaving)
 	}
 	wake := min(l.Log.Watch(now), l.bypassDisk(now))
-	if (l.Log.Busy() || l.Mirror.Busy() || l.Records.History.HoldsLog) && !l.closing.begun {
+	if (l.Log.Busy() || l.Mirror != nil && l.Mirror.Busy() || l.Records.History.HoldsLog) && !l.closing.begun {
 		return wake
 	}
 	l.planCompaction(now)
@@ -98,13 +98,15 @@ func (l *Frames) writeFrame(now unit.Mono, compacting bool) {
 	base := l.compaction.base
 	l.compaction.base = false
 	trim := compacting && l.advanceCompaction(now)
-	l.Records.SetUnshared(l.unshared())
+	if l.Mirror != nil {
+		l.Records.SetUnshared(l.unshared())
+	}
 	end := l.Records.EndFrame(l.Witnesses())
 	l.Log.Reserve(l.SpaceWanted())
 	f := l.Log.Write(now, base, trim)
 	l.compaction.count(f)
 	l.inFlight = append(l.inFlight, flight{wire.Part{End: end, Frame: f}, l.Records.History.Next})
-	l.Mirror.Append(wire.Part{End: end, Frame: f})
+	l.mirror(wire.Part{End: end, Frame: f})
 	if trim { // The log is shorter from here on, and what it has of a copy's size must go by that.
 		l.MeasureSpace()
 	}

@@ -87,7 +87,7 @@ func (s *compaction) count(f disk.Frame) {
 // ownFrameAt is when a compaction that is under way needs a frame, even if nothing else does.
 // The backups pace only these frames, so none of them can keep the log from being shortened as it grows.
 func (l *Frames) ownFrameAt(now unit.Mono) unit.Mono {
-	if s := &l.compaction; s.base || s.hurried && !l.Shipper.Congested(now) && !l.Mirror.Congested() {
+	if s := &l.compaction; s.base || s.hurried && !l.Shipper.Congested(now) && (l.Mirror == nil || !l.Mirror.Congested()) {
 		return s.sliceAt
 	}
 	return unit.Never
@@ -101,7 +101,7 @@ func (l *Frames) planCompaction(now unit.Mono) {
 	l.Shipper.SetRoom(store.LongestLog*worth + events)
 	// An unhurried compaction ends with the log at four or five times its worth.
 	tooLong := func() bool { return s.logBytes > min(6*worth, l.Records.LogRoom(l.Sums()))+4*events+2*slackBytes }
-	hurry := s.wanted || l.Shipper.NeedsTrim() || !l.closing.begun && (l.Mirror.NeedsTrim() || tooLong() || l.pressed()) // A close waits for whatever is hurried.
+	hurry := s.wanted || l.Shipper.NeedsTrim() || !l.closing.begun && (l.Mirror != nil && l.Mirror.NeedsTrim() || tooLong() || l.pressed()) // A close waits for whatever is hurried.
 	s.hurried = s.phase != resting && (s.hurried || hurry)
 	trimming := l.trimming()
 	switch {
@@ -112,7 +112,7 @@ func (l *Frames) planCompaction(now unit.Mono) {
 		return
 	case !s.last && l.Shipper.NeedsBase(now):
 		hurry = true
-	case !l.closing.begun && l.Mirror.NeedsBase(): // No close waits for a standby that is behind.
+	case l.Mirror != nil && !l.closing.begun && l.Mirror.NeedsBase(): // No close waits for a standby that is behind.
 		hurry = true
 	case s.phase != resting, !hurry && (l.closing.begun || s.logBytes < 2*worth+events+slackBytes):
 		return

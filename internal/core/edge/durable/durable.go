@@ -33,7 +33,7 @@ type Config struct {
 	Home        func() (wire.Group, unit.NodeID)
 	Witnesses   func() record.Witnesses // It returns those that the next frame must have.
 	Bypassed    func()                  // It is called before the backups get a frame that the disk may lack.
-	Mirror      Mirror
+	Mirror      Mirror                  // It is nil until the edge is first given a standby, so that others pay nothing for one.
 }
 
 // Mirror is the stream to the edge's other machine, if it has one.
@@ -77,7 +77,7 @@ func Open(c Config, taken *Replayed, rewritten bool) *Frames {
 		p := wire.Part{End: taken.ends[i], Frame: taken.frames[i]}
 		if l.synced = p.End; record.Shippable(p.Frame) {
 			l.Shipper.Append(p)
-			l.Mirror.Append(p)
+			l.mirror(p)
 		}
 	}
 	if rewritten {
@@ -88,6 +88,14 @@ func Open(c Config, taken *Replayed, rewritten bool) *Frames {
 	l.Records.BeginEra()
 	return l
 }
+
+func (l *Frames) mirror(p wire.Part) {
+	if l.Mirror != nil {
+		l.Mirror.Append(p)
+	}
+}
+
+func (l *Frames) muted() bool { return l.Mirror != nil && l.Mirror.Muted() }
 
 // End is where the synced log ends.
 func (l *Frames) End() unit.Mark { return l.synced }
@@ -108,7 +116,7 @@ func (l *Frames) SetPlan(p *plan.Plan) {
 // FeedBackups sends them what is due, logs any change to their list, and returns when to call it again.
 func (l *Frames) FeedBackups(now unit.Mono) unit.Mono {
 	l.Shipper.SetStalled(l.logStalled())
-	if l.Mirror.Muted() {
+	if l.muted() {
 		return unit.Never
 	}
 	if l.Log.Sealed() {

@@ -325,10 +325,15 @@ func (l *Leader) tellHome(now unit.Mono) unit.Mono {
 
 // Send gives the standby the new frames or a sign of life, and returns when to call it again.
 func (l *Leader) Send(now unit.Mono) unit.Mono {
+	if l.partner == nil && !l.Bound {
+		return unit.Never
+	}
+	return l.send(now)
+}
+
+func (l *Leader) send(now unit.Mono) unit.Mono {
 	log := l.c.Log
 	switch {
-	case l.partner == nil && !l.Bound:
-		return unit.Never
 	case l.Paired() && now >= log.StallsAt(): // The standby takes over from a leader that is silent.
 		return unit.Never
 	case !l.begun && l.silent >= beatsToOvertake: // Its disk or its way to home has failed, and the other may still be a holder.
@@ -363,11 +368,10 @@ func (l *Leader) head() unit.Mark { return l.c.State.Lineage.Head() }
 
 // Settled reports whether new frames, and the standby's word of them, leave Review nothing to do.
 func (l *Leader) Settled() bool {
-	if !l.Bound {
-		return l.said.Shift == 0 && !l.c.Log.Mirrored()
-	}
-	return l.Paired() && l.keepsUp() && !l.said.Leaving && !l.Muted()
+	return !l.Bound && l.said.Shift == 0 && !l.c.Log.Mirrored() || l.inStep()
 }
+
+func (l *Leader) inStep() bool { return l.Paired() && l.keepsUp() && !l.said.Leaving && !l.Muted() }
 
 // Paired reports whether home lists both machines.
 func (l *Leader) Paired() bool { return l.agreed && l.Wanted.With != nil }
