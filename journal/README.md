@@ -205,6 +205,7 @@ An entry that is **superseded** describes a design that is gone. One that is **p
 - [Routes from an inventory, and rehearsing a change](inventories.md)
 - [The cluster knows its outages](outages.md)
 - [Room for a silent edge's detour](a-silent-edges-detour.md)
+- [Outlooks: turns after a cut, and room ahead of a planned one](outlooks.md)
 - [Renaming, removing and forgetting links](renaming-links.md)
 
 ### Operators and credentials

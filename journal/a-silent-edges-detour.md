@@ -74,10 +74,29 @@ At first only outages made copies. An `apply` that gave a circuit a higher metri
 
 The command reads them at each attempt to commit, and so after any question to the operator. It uses the same code as a reroute, and the cluster settles the copies in the same way. Chaos now applies a new metric among its outages.
 
-## What it does not cover
+## Without an inventory
 
-A cluster without an inventory gets no copies, for `apply` or for a `protect` list. It may make no plan by itself, so nothing could drop a copy once it is over, and each new leader would withhold room for edges that had long followed.
-Edges also follow a `protect` list without the Arbiter, so that takes a second mechanism.
+At first such a cluster got no copies. It could make no plan by itself, so nothing could drop a copy once it was over. And edges follow a `protect` list with no plan at all.
+Only the chosen ways were built.
+
+| Who drops a copy | Outcome |
+| --- | --- |
+| The command, by a second signed plan | It cannot wait hours for a dead edge's quota, and `fence end` would free nothing. |
+| The cluster, whatever its topology | A stolen key could then raise the version of every cluster's plan, and with it use the arrears, which need no signature. |
+| The cluster, if the signed plan says `KeepsDetours` (chosen) | That is set only where there are `protect` lists or copies. The plan that finishes an upgrade must stay readable by 0.8.0, so an upgraded cluster gets it with its next `apply`. |
+
+| How a `protect` list gets a copy | Outcome |
+| --- | --- |
+| Each edge tells the protection's steward its charge beforehand. | A new leader would not have a dead edge's word, and that steward does not hear of the cut. |
+| The plan lists the links that are down, and every `link-down` copies every edge. | Edges move before that plan comes, so live ones would be counted twice, and every flap would make two plans. |
+| The steward says which edges have not heard (chosen). | A full report has always had the link states that its edge knows. The Arbiter's leader waits 0.3 s for that list to empty, and copies only those that are left. With no edge silent, there is no plan. |
+
+The copy names the route that the traffic takes, since after a `link-up` that is the path's own again. `detour.pml` is unchanged, and does not have the 0.3 s.
+What others book in that time stays, as on any link that a detour overfills. An edge that gets the plan, but cannot reach the steward of the cut link, passes for one that has heard.
+
+One chaos seed in seven now settles such copies. Seven of its first 150 failed, all because the simulator founded a cluster at feature version 7 with the new field set.
+
+## What it does not cover
 
 The room is given up once the edge has heard, even if it then strands the reservations. Keeping it would stop those very reservations from moving. An edge that is being retired has no paths, and so no copy.
 Chaos runs the copies among every other fault, but its checker judges only the books, and not the traffic on the new links. Only the stories and one test on real processes judge that.

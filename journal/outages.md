@@ -101,6 +101,6 @@ In each, the failing edge's path had a `protect` list and a link that the adopte
 
 A wrong clock at a real leader was not tried.
 
-## What is left out
+## What came later
 
-No room is kept ahead of a planned outage, and classes do not take turns across edges. Commit 17c7af15 has both, and its journal has their figures. They caused 29 of its 101 failing seeds, as needless refusals, so they need rebuilding.
+[Outlooks](outlooks.md) keep room ahead of a planned outage, and have the classes take turns across edges.

@@ -12,10 +12,9 @@ import (
 )
 
 // deriveWithDetours also keeps room on a changed path's new links, for the edges that will not hear of the change.
-// Only a cluster with an inventory can give that room up again by itself.
 func (p *proposal) deriveWithDetours(old *plan.Plan, unreachable []string) (*plan.Plan, error) {
 	derived, err := p.derive(old, unreachable)
-	if err != nil || !derived.HasInventory() {
+	if err != nil || !derived.Allows(plan.GrowthFeatures) {
 		return derived, err
 	}
 	stewards := placement.StewardsLeft(old, derived)

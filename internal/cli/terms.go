@@ -92,7 +92,7 @@ var reasonsInWords = map[v1.Reason]string{
 	v1.Reason_REASON_CATCHING_UP:      "the edge is catching up after a start or a lost disk, and cannot admit this yet",
 	v1.Reason_REASON_CLOCK_SUSPECT:    "the edge's clock disagrees with its peers'",
 	v1.Reason_REASON_LINK_DOWN:        "it has been declared down",
-	v1.Reason_REASON_KEPT:             "its room is owed to stranded reservations of a more important class",
+	v1.Reason_REASON_KEPT:             "its room is owed to stranded reservations of a more important class, or to what a planned outage will send there",
 }
 
 var limitsInWords = map[v1.Limit]string{

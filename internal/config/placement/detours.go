@@ -46,7 +46,7 @@ func StewardsOfDetours(p *plan.Plan) (stewards []unit.StewardID) {
 			stewards = append(stewards, home)
 		}
 		for _, was := range d.Paths {
-			stewards = append(stewards, stewardsOf(p, was.Links)...)
+			stewards = append(stewards, stewardsOf(p, slices.Concat(was.Links, was.To))...)
 		}
 	}
 	slices.Sort(stewards)
@@ -110,22 +110,36 @@ func CopyCharges(old, next *plan.Plan, books Books) {
 		if last := len(all) - 1; last < len(old.Detours) || all[last].Node != node {
 			all = append(all, plan.Detour{Node: node, Since: next.Rank()})
 		}
-		narrowest := slices.MinFunc(was.Links, func(a, b unit.LinkID) int { return cmp.Compare(old.Links[a].Capacity, old.Links[b].Capacity) })
 		d := &all[len(all)-1]
-		d.Paths = append(d.Paths, plan.FormerPath{Name: was.Name, Links: was.Links, Bound: narrowest, Kbps: old.Links[narrowest].Capacity})
+		d.Paths = append(d.Paths, unknownCharge(old, was.Name, was.Links))
 	})
 	slices.SortStableFunc(all, func(a, b plan.Detour) int { return cmp.Compare(a.Node, b.Node) })
 	next.Detours = books.revise(old, all)
+	keepDetours(next)
+}
+
+func unknownCharge(p *plan.Plan, name string, links []unit.LinkID) plan.FormerPath {
+	narrowest := slices.MinFunc(links, func(a, b unit.LinkID) int { return cmp.Compare(p.Links[a].Capacity, p.Links[b].Capacity) })
+	return plan.FormerPath{Name: name, Links: links, Bound: narrowest, Kbps: p.Links[narrowest].Capacity}
 }
 
 // SettleDetours returns the plan whose detours agree with some books, or old itself if they do already. The books must list their holders.
 func SettleDetours(old *plan.Plan, books Books) *plan.Plan {
-	left := books.revise(old, old.Detours)
-	samePath := func(a, b plan.FormerPath) bool { return a.Bound == b.Bound && a.Kbps == b.Kbps }
-	if slices.EqualFunc(left, old.Detours, func(a, b plan.Detour) bool { return slices.EqualFunc(a.Paths, b.Paths, samePath) }) {
+	next := Amend(old, func(next *plan.Plan) {
+		forged := func(d plan.Detour) bool { return d.Since.After(old.Rank()) } // No edge could ever be heard to follow it.
+		next.Detours = books.revise(old, slices.DeleteFunc(slices.Clone(old.Detours), func(d plan.Detour) bool { return d.ByProtection() || forged(d) }))
+		if old.KeepsDetours {
+			next.Detours = books.withProtections(old, next.Rank(), next.Detours)
+		}
+		slices.SortStableFunc(next.Detours, func(a, b plan.Detour) int { return cmp.Compare(a.Node, b.Node) })
+	})
+	samePath := func(a, b plan.FormerPath) bool {
+		return a.Bound == b.Bound && a.Kbps == b.Kbps && slices.Equal(a.To, b.To)
+	}
+	if slices.EqualFunc(next.Detours, old.Detours, func(a, b plan.Detour) bool { return a.Node == b.Node && slices.EqualFunc(a.Paths, b.Paths, samePath) }) {
 		return old
 	}
-	return Amend(old, func(next *plan.Plan) { next.Detours = left })
+	return next
 }
 
 // revise copies the charges anew. It leaves out a detour whose edge has been heard to follow the plan, and a path for which it is charged nothing.

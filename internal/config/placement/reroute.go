@@ -30,10 +30,11 @@ func (d *draft) reroute() error {
 		l.Out, l.Lineup, l.Forecasts = false, 0, nil
 	}
 	if d.next.Inventory == nil {
-		d.next.Outages, d.next.Detours, d.next.RoutedAt = nil, nil, 0
+		d.next.Outages, d.next.RoutedAt = nil, 0
+		keepDetours(d.next)
 		return nil
 	}
-	d.next.RoutedAt = max(d.next.RoutedAt, plan.FirstFounding)
+	d.next.RoutedAt, d.next.KeepsDetours = max(d.next.RoutedAt, plan.FirstFounding), false
 	r, err := d.newRouter()
 	if err != nil {
 		return err

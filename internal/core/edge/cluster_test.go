@@ -99,7 +99,7 @@ func foundCluster(t testing.TB, network *topology.Topology, memory int64, seed u
 func foundClusterAt(t testing.TB, features plan.Features, network *topology.Topology, memory int64, seed uint64) *cluster {
 	c := &cluster{t: t, memory: memory, cutOff: map[unit.NodeID]bool{}, answers: map[call.Ticket]func(*call.Answer){}}
 	first := placement.Found(network, "test")
-	first.Features = features
+	first.Features, first.KeepsDetours = features, first.KeepsDetours && features >= plan.GrowthFeatures
 	c.World = world.New(world.Config{
 		Seed: seed, Sync: world.Span{Min: 400 * time.Microsecond, Max: 800 * time.Microsecond}, BackupSync: world.Span{Min: 20 * tick},
 		Open: func(b world.Boot) (world.Process, error) {

@@ -29,8 +29,11 @@ func (p *Plan) headOfCharter() *Plan {
 	h.Nodes, h.Links, h.Stewards, h.Limits, h.Outline = nil, nil, nil, nil, false
 	h.Version, h.Arrears, h.MachinesOnly = 0, nil, false // keepsItsBounds bounds the first and the last.
 	h.Reach = max(h.Reach, h.MaxTTL+h.Lease)             // The next version has this, whoever makes it.
+	if p.SettlesDetours() {
+		h.Detours = nil
+	}
 	if p.HasInventory() {
-		h.Outages, h.Detours, h.RoutedAt, h.LimitsMade = nil, nil, 1, 0
+		h.Outages, h.RoutedAt, h.LimitsMade = nil, 1, 0
 	}
 	return h
 }

@@ -24,12 +24,19 @@ type FormerPath struct {
 	Links []unit.LinkID `pb:"2" since:"8"`
 	Bound unit.LinkID   `pb:"3" since:"8"`
 	Kbps  unit.Kbps     `pb:"4" since:"8"`
+	To    []unit.LinkID `pb:"5" since:"8"` // If a link's state has moved it, its traffic takes these, and otherwise the path's own.
 }
+
+// ByProtection reports whether links' states have moved the paths, and not a plan.
+func (d *Detour) ByProtection() bool { return len(d.Paths) > 0 && len(d.Paths[0].To) > 0 }
+
+// SettlesDetours reports whether the cluster changes its detours by itself.
+func (p *Plan) SettlesDetours() bool { return p.HasInventory() || p.KeepsDetours }
 
 // detoursClosed reports whether the detours are in order, and refer only to what the plan lists.
 func (p *Plan) detoursClosed() bool {
 	unlisted := func(was FormerPath) bool {
-		return !slices.Contains(was.Links, was.Bound) || int(slices.Max(was.Links)) >= len(p.Links) || was.Kbps < 0
+		return !slices.Contains(was.Links, was.Bound) || int(slices.Max(was.Links)) >= len(p.Links) || !below(was.To, len(p.Links)) || was.Kbps < 0
 	}
 	return slices.IsSortedFunc(p.Detours, func(a, b Detour) int { return cmp.Compare(a.Node, b.Node) }) &&
 		!slices.ContainsFunc(p.Detours, func(d Detour) bool { return int(d.Node) >= len(p.Nodes) || slices.ContainsFunc(d.Paths, unlisted) })
@@ -52,7 +59,11 @@ func (p *Plan) Uncounted(d *Detour) map[unit.LinkID]unit.Kbps {
 		if !stays || slices.ContainsFunc(paths[i].Links, p.IsOut) { // Its traffic goes nowhere.
 			continue
 		}
-		for _, l := range paths[i].Links {
+		is := paths[i].Links
+		if len(was.To) > 0 {
+			is = was.To
+		}
+		for _, l := range is {
 			// Paths with the same bound share that one charge.
 			if pair := [2]unit.LinkID{l, was.Bound}; !counted[pair] && !slices.Contains(was.Links, l) {
 				most[l], counted[pair] = most[l]+was.Kbps, true

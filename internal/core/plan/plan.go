@@ -67,6 +67,9 @@ type Plan struct {
 	History   History   `pb:"63" since:"8" json:",omitempty"` // It is nil in an outline.
 	Detours   []Detour  `pb:"64" since:"8" json:",omitempty"` // Sorted by node, and then oldest first. It is nil in an outline.
 
+	// KeepsDetours lets a cluster without an inventory change its Detours by itself.
+	KeepsDetours bool `pb:"68" since:"8" json:",omitempty"`
+
 	// ShortTTL is the topology's short_ttl, or zero. It frees a silent edge's slack and short sessions within minutes. It is off unless asked for,
 	// because a cut-off edge's sessions end then too. Turn it on where cabinets go dark more often than they are cut off. See journal/a-short-horizon.md.
 	ShortTTL time.Duration `pb:"80" since:"8" json:",omitempty"`

@@ -76,7 +76,7 @@ func (p *Plan) keepsItsBounds(nodes *Plan) bool {
 			return false
 		}
 	}
-	if p.HasInventory() {
+	if p.SettlesDetours() {
 		mayMake += mostReroutes
 	}
 	return p.Version >= p.Seal.Version && p.Version-p.Seal.Version <= mayMake

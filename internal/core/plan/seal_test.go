@@ -97,6 +97,16 @@ func TestOnlyTheListedFieldsAreTheClustersOwn(t *testing.T) {
 	}
 }
 
+func TestAClusterThatKeepsDetoursMayChangeOnlyThose(t *testing.T) {
+	old := edited(signedPlan(false), func(p *Plan) { p.KeepsDetours = true })
+	old.Sign(nil, admin)
+	for name, taken := range map[string]bool{"Detours": true, "Version": true, "Outages": false, "RoutedAt": false, "KeepsDetours": false, "Limits": false} {
+		if next := edited(old, func(p *Plan) { disturb(reflect.ValueOf(p).Elem().FieldByName(name)) }); takes(t, old, next) != taken {
+			t.Errorf("a change of %s needs no signature: %t", name, !taken)
+		}
+	}
+}
+
 func TestTheClustersOwnChangesAreBounded(t *testing.T) {
 	for name, c := range map[string]struct {
 		inventory, taken bool

@@ -43,6 +43,22 @@ func (l *leader) setState(state wire.LinkState) bool {
 	return true
 }
 
+// unheard lists the edges that may still go by the state before a link's latest. Only a plan with protect lists has a use for that.
+// Whatever such an edge has booked ends by its horizon, and every later horizon carries the state.
+func (l *leader) unheard(state wire.LinkState) (edges []unit.NodeID) {
+	if state.At == 0 || l.plan == nil || !l.plan.KeepsDetours {
+		return nil
+	}
+	for _, node := range l.plan.Sharers(state.Link) {
+		knows := func(own wire.LinkState) bool { return own.Link == state.Link && own.At >= state.At }
+		recent := l.site.Clock.Now().Sub(state.At) < l.reach() || len(l.plan.DetoursOf(node)) > 0 // No clock ends a detour.
+		if s := l.sessions[node]; recent && (s == nil || !slices.ContainsFunc(s.states, knows)) {
+			edges = append(edges, node)
+		}
+	}
+	return edges
+}
+
 // hearState takes what an edge remembers of a link. An edge keeps the later of two states, so one that is not believed must be overruled.
 func (l *leader) hearState(s *session, state wire.LinkState) {
 	own, now := l.ahead.State(state.Link), l.site.Clock.Now()

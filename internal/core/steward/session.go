@@ -34,6 +34,7 @@ type session struct {
 	ordering      bool          // Its last report had an order to end fences.
 	condition     view.Condition
 	outlook       outlook
+	states        []wire.LinkState // Its last full report had these.
 
 	listed  bool // The session is in leader.due.
 	news    bool // Some link has news for the edge.
@@ -143,6 +144,7 @@ func (l *leader) hear(s *session, m *wire.Report) {
 	fresh, _ := s.end.Receive(now, m.Header)
 	l.site.Pacer.Spend(work.Cost(1+len(m.Lines)) * 2 * work.Change)
 	if fresh && m.Header.Full { // It may be from a new process.
+		s.states = m.States
 		for _, h := range s.holders {
 			l.missCensus(h)
 		}

@@ -27,7 +27,7 @@ func (s *Steward) View(holders bool) view.Steward {
 			Down: l.State(k.ID).DownIn(s.site.Plan),
 		}
 		if s.leader != nil {
-			v.Links[i].Detoured = s.leader.detours.on(k)
+			v.Links[i].Detoured, v.Links[i].Unheard = s.leader.detours.on(k), s.leader.unheard(l.State(k.ID))
 		}
 		links[k.ID] = &v.Links[i]
 	}

@@ -121,6 +121,9 @@ type Link struct {
 	// Detoured is what a leader withholds for edges that have not heard of a reroute. It may be more than the Pool.
 	Detoured unit.Kbps `pb:"60" since:"8"`
 	Detours  []Holder  `pb:"61" since:"8"` // They add up to that, and are listed along with the Holders.
+
+	// Unheard are the edges that have not told a leader of the link's latest state, and may have booked under the one before.
+	Unheard []unit.NodeID `pb:"62" since:"8"`
 }
 
 // Holder is an edge's quota on a link, or a fence.

@@ -31,7 +31,8 @@ const (
 
 // rerouteDeclared has the Arbiter's leader look at some links that have just been declared.
 func (s *Service) rerouteDeclared(ctx context.Context, names []string) *v1.SetLinkStateResponse {
-	if !s.node.Plan().HasInventory() {
+	p := s.node.Plan()
+	if !p.SettlesDetours() {
 		return &v1.SetLinkStateResponse{}
 	}
 	ctx, cancel := context.WithTimeout(ctx, reroutePatience)
@@ -39,6 +40,9 @@ func (s *Service) rerouteDeclared(ctx context.Context, names []string) *v1.SetLi
 	leader, err := s.arbiter(ctx)
 	if err == nil {
 		_, err = s.askPatiently(ctx, leader.from, question{Topic: topicDeclared, Links: names})
+	}
+	if !p.HasInventory() { // The paths have followed by themselves.
+		return &v1.SetLinkStateResponse{}
 	}
 	if err != nil {
 		return &v1.SetLinkStateResponse{NotRerouted: status.Convert(err).Message()}
@@ -48,6 +52,9 @@ func (s *Service) rerouteDeclared(ctx context.Context, names []string) *v1.SetLi
 
 // followDeclared makes the outages of some links agree with their stewards.
 func (s *Service) followDeclared(ctx context.Context, names []string, author string) error {
+	if p := s.node.Plan(); p.KeepsDetours {
+		return s.followProtections(context.WithoutCancel(ctx), p, linksNamed(p, names))
+	}
 	s.rerouting.Lock()
 	defer s.rerouting.Unlock()
 	p, seen, err := s.planInForce(ctx)
@@ -121,10 +128,12 @@ func (s *Service) WatchDeclarations(ctx context.Context) {
 			return
 		}
 		p := s.node.Plan()
-		if !p.HasInventory() || !s.sightOwn(plan.Arbiter).Leading {
+		if !p.SettlesDetours() || !s.sightOwn(plan.Arbiter).Leading {
 			continue
 		}
-		if links := disagreeing(p, s.gather(ctx, p)); len(links) > 0 {
+		if stewards := s.gather(ctx, p); p.KeepsDetours {
+			failures.note(s.followProtections(ctx, p, unheardLinks(stewards)))
+		} else if links := disagreeing(p, stewards); len(links) > 0 {
 			failures.note(s.followDeclared(ctx, links, declaredAuthor))
 		}
 		if len(p.Detours) > 0 {

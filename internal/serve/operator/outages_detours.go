@@ -59,7 +59,11 @@ func (s *Service) copyCharges(ctx context.Context, current, next *plan.Plan) {
 
 // settleDetours commits a plan whose detours agree with the books, unless they do already.
 func (s *Service) settleDetours(ctx context.Context, from *plan.Plan) error {
-	next := placement.SettleDetours(from, s.holdersAt(ctx, declaredPoll, from, placement.StewardsOfDetours(from)))
+	return s.settleBy(ctx, from, s.holdersAt(ctx, declaredPoll, from, placement.StewardsOfDetours(from)))
+}
+
+func (s *Service) settleBy(ctx context.Context, from *plan.Plan, books placement.Books) error {
+	next := placement.SettleDetours(from, books)
 	if next == from {
 		return nil
 	}

@@ -54,6 +54,7 @@ type Fault struct {
 	Link, Gateway  string
 	Capacity, UpTo Kbps
 	Plan           *Network
+	Announced      time.Duration // The cluster knew from then on that Plan would send Link more traffic.
 }
 
 func (f Fault) String() string {

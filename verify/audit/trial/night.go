@@ -22,7 +22,7 @@ const hold = 2 * time.Second
 
 // night is the trial of outages. The script works out the routes by itself, and the record holds the cluster to them.
 var night = Trial{Name: "night", routed: true, gateways: true, machines: true, rich: true, spare: true,
-	Needs: []string{verdict.Moved, verdict.MovesBack, verdict.Stranded, verdict.EventLives}, script: func(s *stage) {
+	Needs: []string{verdict.Moved, verdict.MovesBack, verdict.Stranded, verdict.EventLives, verdict.KeptAhead}, script: func(s *stage) {
 		outage := func(args ...string) func() {
 			return func() { s.must(s.cluster.command(append([]string{"outage"}, args...)...)) }
 		}
@@ -30,16 +30,17 @@ var night = Trial{Name: "night", routed: true, gateways: true, machines: true, r
 		from := s.Now() + 9*time.Second
 		until := from + 30*time.Second // The alarms must be over by then, also on a slow disk.
 		outage("add", ways[0], "--from", s.Time(from), "--until", s.Time(until))()
+		announced := s.Now()
 		s.until(from - 4500*time.Millisecond)
 		s.kill("south-1", 0)
 		s.kill(s.Leader(ways[1]), 0.5)
 		s.until(from - 300*time.Millisecond)
-		s.expectWay("planned start", ways[1], from)
+		s.expectWay("planned start", ways[1], announced, from)
 		s.kill(s.Leader(ways[1]), 1)
 		s.wait(settle)
 
-		// Two alarms cut the detour too. It stays down until the second has cleared, flapped and had twice its hold.
-		s.reroute("alarm", ways[2], func() { s.alarm("first", "firing") })
+		// Two alarms cut the detour too, beside a dead edge. It stays down until the second has cleared, flapped and had twice its hold.
+		s.killAround("south-2", func() { s.reroute("alarm", ways[2], func() { s.alarm("first", "firing") }); s.wait(0.5) })
 		s.alarm("second", "firing")
 		s.alarm("first", "resolved")
 		s.change("a longer lease", func(n *history.Network) { n.Lease += time.Millisecond })
@@ -51,7 +52,7 @@ var night = Trial{Name: "night", routed: true, gateways: true, machines: true, r
 		s.inTime("the flap", cleared+hold)
 		cleared = s.Now()
 		taken := s.alarm("second", "resolved")
-		s.expectWayBetween("end of the hold", ways[1], cleared+2*hold, taken+2*hold)
+		s.expectWayBetween("end of the hold", ways[1], 0, cleared+2*hold, taken+2*hold)
 
 		// A second outage of the first circuit outlasts the planned one, and everybody's memory.
 		outage("add", ways[0])()
@@ -61,9 +62,9 @@ var night = Trial{Name: "night", routed: true, gateways: true, machines: true, r
 		s.wait(settle)
 		s.reroute("outage end", ways[0], outage("end", ways[0]))
 		s.wait(settle)
-		until = s.Now() + 4*time.Second
+		announced, until = s.Now(), s.Now()+4*time.Second
 		s.cutAround("west-2", func() { s.reroute("outage add", ways[1], outage("add", ways[0], "--until", s.Time(until))); s.wait(1) })
-		s.expectWay("planned end", ways[0], until)
+		s.expectWay("planned end", ways[0], announced, until)
 		s.until(until)
 		s.wait(settle + 2)
 	}}
@@ -88,13 +89,14 @@ func (s *stage) reroute(label, way string, command func()) {
 	s.record(history.Fault{Kind: history.Replanned, Label: label, Plan: s.takeWay(way)}, command, func() {}, func() {})
 }
 
-// expectWay records a change that the cluster is to make by itself at a time.
-func (s *stage) expectWay(label, way string, at time.Duration) {
-	s.expectWayBetween(label, way, at, at)
+// expectWay records a change that the cluster is to make by itself at a time, and has known of since another.
+func (s *stage) expectWay(label, way string, announced, at time.Duration) {
+	s.expectWayBetween(label, way, announced, at, at)
 }
 
-func (s *stage) expectWayBetween(label, way string, first, last time.Duration) {
-	s.NoteFault(history.Fault{Kind: history.Replanned, Label: label, Plan: s.takeWay(way), Start: first - skew, Began: last, Ending: last, Ended: last})
+func (s *stage) expectWayBetween(label, way string, announced, first, last time.Duration) {
+	s.NoteFault(history.Fault{Kind: history.Replanned, Label: label, Plan: s.takeWay(way), Link: way, Announced: announced,
+		Start: first - skew, Began: last, Ending: last, Ended: last})
 }
 
 // inTime fails the trial if a step has come too late for the routes that the script expects.

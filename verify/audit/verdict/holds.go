@@ -19,6 +19,7 @@ type span struct{ from, to time.Duration }
 type hold struct {
 	story story
 	edge  string
+	path  string
 	asked time.Duration // when the reservation was first asked for
 	kbps  history.Kbps
 	group string // its members on one edge are charged once
@@ -57,23 +58,23 @@ func (j *judge) addHolds(s story) {
 			held.to = min(held.to, op.Done)
 		}
 	}
-	add := func(on share, kbps history.Kbps, l, h span) {
+	add := func(path string, on share, kbps history.Kbps, l, h span) {
 		if kbps > 0 {
-			j.holds[on.link] = append(j.holds[on.link], hold{s, first.Edge, held.from, kbps, on.group, l.within(live), h.within(held)})
+			j.holds[on.link] = append(j.holds[on.link], hold{s, first.Edge, path, held.from, kbps, on.group, l.within(live), h.within(held)})
 		}
 	}
 	// addOn adds a hold for as much of the spans as the path lay on the link.
 	addOn := func(path string, on share, kbps history.Kbps, l, h span) {
 		if j.alwaysOn(first.Edge, path, on.link) {
-			add(on, kbps, l, h)
+			add(path, on, kbps, l, h)
 			return
 		}
 		sure, possible := j.stays(s, path, on.link)
 		for _, during := range sure {
-			add(on, kbps, l.within(during), span{})
+			add(path, on, kbps, l.within(during), span{})
 		}
 		for _, during := range possible {
-			add(on, kbps, span{}, h.within(during))
+			add(path, on, kbps, span{}, h.within(during))
 		}
 	}
 	rates := func(terms history.Terms) map[share]history.Kbps {

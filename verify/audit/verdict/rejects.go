@@ -44,6 +44,10 @@ func (j *judge) checkRejects() {
 		if !op.First || op.Sent > j.Length || op.Outcome == history.Denied {
 			continue
 		}
+		if j.owedAhead(op) {
+			j.Evidence[KeptAhead]++
+			continue
+		}
 		route := j.planAt(op.Sent).Route(op.Edge, op.Asked.Path)
 		hadRoom := func(levels map[string]level) bool {
 			fellBack := op.Outcome == history.Live && op.Got.Kbps < op.Asked.Kbps

@@ -105,6 +105,7 @@ const (
 	Waits              = "calls that could wait"
 	Fallbacks          = "second choices taken"
 	EventLives         = "lives matched with their events"
+	KeptAhead          = "refusals for a planned outage"
 	Moved              = "moves seen"
 	Stranded           = "reads of stranded ids"
 	RestartsInOutage   = "restarts while a region is down"
@@ -177,6 +178,8 @@ type Verdict struct {
 }
 
 type judge struct {
+	forecasts []forecast
+
 	*history.Record
 	Verdict
 	byEdge      map[string][]*history.Op // in the order sent
@@ -237,6 +240,7 @@ func Judge(r *history.Record, needs ...string) Verdict {
 	j.checkWaitsForBackups()
 	j.checkExits()
 	j.checkSureAdmits()
+	j.checkForecasts()
 	j.checkRejects()
 	j.checkLatency()
 	j.checkStalls()

@@ -24,7 +24,7 @@ type steady struct {
 func (s steady) rank() int { return slices.Index(ranks, s.shown.Got.Class) }
 
 func givesWay(op *history.Op) bool {
-	return op.Call == history.Extend && (op.Reason == "REASON_LINK_FULL" || op.Reason == "REASON_KEPT")
+	return op.Call == history.Extend && (op.Reason == "REASON_LINK_FULL" || op.Reason == reasonKept)
 }
 
 // checkGivingWay judges each time that Refuge was lowered, or had to take the sessions of Steady too.

@@ -39,6 +39,7 @@ type Outcome struct {
 
 // trial is one seed's run.
 type trial struct {
+	settles bool // See drawsSettling.
 	*rig.Cluster
 	rand   *rand.Rand
 	counts Counts
@@ -120,6 +121,7 @@ func newTrial(seed uint64, trace io.Writer) *trial {
 	if t.drawsOutages(seed) {
 		t.features |= outages
 	}
+	t.settles = drawsSettling(seed)
 	if drawsBoxes(seed) {
 		t.features |= boxes
 	}

@@ -44,6 +44,9 @@ func (t *trial) applyEdit(edit func(*topology.Topology)) bool {
 	if err != nil || next == old {
 		return false
 	}
+	if t.settles && next.Allows(plan.GrowthFeatures) {
+		placement.CopyCharges(old, next, t.LeadersBooks())
+	}
 	t.propose(next)
 	t.later(t.between(time.Millisecond, 5*time.Second), func() { t.propose(next) })
 	return true

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -58,6 +59,9 @@ func (t *trial) drawInventory(net *topology.Topology) *topology.Topology {
 
 // startOutages changes the outages on a clock of its own, so that every other fault meets a reroute. It also stands in for the schedule.
 func (t *trial) startOutages() {
+	if t.settles {
+		t.every(300*time.Millisecond, &t.calm, t.settleDetours)
+	}
 	if !t.uses(outages) {
 		return
 	}
@@ -67,6 +71,18 @@ func (t *trial) startOutages() {
 			t.propose(next)
 		}
 	})
+}
+
+// drawsSettling has one seed in seven keep detours without an inventory, for protect lists and for changes of paths.
+func drawsSettling(seed uint64) bool { return seed%7 == 3 }
+
+func (t *trial) settleDetours() {
+	if p := t.Plan(); p.KeepsDetours && t.Now() >= t.lullUntil {
+		if next := placement.SettleDetours(p, t.LeadersBooks()); next != p {
+			t.counts["detours settled without an inventory"]++
+			t.propose(t.Unsigned(next))
+		}
+	}
 }
 
 func (t *trial) orderOutage() bool {
@@ -150,6 +166,15 @@ func (t *trial) scheduled() *plan.Plan {
 
 // endOutages ends them all in the healed cluster. It then takes the inventory away, so that what follows can edit the links.
 func (t *trial) endOutages() {
+	if t.settles {
+		t.await(patience, "the end of the detours", func() string {
+			if t.settleDetours(); len(t.Plan().Detours) > 0 {
+				return fmt.Sprintf("the plan has %+v", t.Plan().Detours)
+			}
+			return ""
+		})
+		t.awaitOrder()
+	}
 	if !t.uses(outages) {
 		return
 	}

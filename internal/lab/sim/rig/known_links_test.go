@@ -73,7 +73,7 @@ func TestKnownIssueReservationsThatEachNeedTheOthersRoomDoNotChangePlaces(t *tes
 	})
 }
 
-func TestKnownIssueALesserClassOfOneEdgeTakesTheProtectionFromAnothersCall(t *testing.T) {
+func TestALesserClassOfOneEdgeLeavesTheProtectionToAnothersCall(t *testing.T) {
 	protected := func() *topology.Topology {
 		net := withSpare()
 		withTV(plan.Whole)(net)
@@ -83,7 +83,7 @@ func TestKnownIssueALesserClassOfOneEdgeTakesTheProtectionFromAnothersCall(t *te
 		}
 		return net
 	}
-	knownBreach(t, protected, refused, func(s *stage, hearsLate bool) {
+	keptEitherWay(t, protected, func(s *stage, hearsLate bool) {
 		urgent := s.request("out", most, time.Hour)
 		urgent.Class = "emergency"
 		s.bookMost()

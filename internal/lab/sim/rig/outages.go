@@ -33,7 +33,7 @@ func (c *Cluster) Unsigned(next *plan.Plan) *plan.Plan {
 
 // Applied completes a plan that an admin has made of the newest, as the command does.
 func (c *Cluster) Applied(next *plan.Plan) *plan.Plan {
-	if next.HasInventory() {
+	if next.Allows(plan.GrowthFeatures) {
 		placement.CopyCharges(c.Plan(), next, c.LeadersBooks())
 	}
 	return next

@@ -242,12 +242,55 @@ func TestAnApplyKeepsRoomForASilentEdgesTraffic(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAnApplyWithoutAnInventoryKeepsNoRoomForASilentEdgesTraffic(t *testing.T) {
+func TestAnApplyWithoutAnInventoryKeepsRoomUntilTheSilentEdgesQuotaHasReturned(t *testing.T) {
 	routed := func(net *topology.Topology) *topology.Topology { net.Inventory = nil; return net }
 	scriptOn(t, func() *topology.Topology { return routed(twoHubs()) }, 1, func(s *stage) {
-		if room := s.roomAfterAnApply(routed(costlierEast())); room <= unit.Gbps-silentUse {
-			s.fatalf("the west books only %d kbps beside the dead edge's film, so the issue is fixed", room)
+		if room := s.roomAfterAnApply(routed(costlierEast())); room == 0 || room > unit.Gbps-silentUse {
+			s.fatalf("the west books %d kbps beside the dead edge's film", room)
 		}
+		s.Run(3 * time.Minute)
+		s.settleDetours()
+		s.expectRoom(liveWest, unit.Gbps, "once the dead edge's quota has returned")
+	})
+}
+
+func TestAProtectListKeepsRoomForAnEdgeThatHasNotHeardOfALinksState(t *testing.T) {
+	scriptOn(t, func() *topology.Topology { return withProtection(twoHubs()) }, 2, func(s *stage) {
+		east, _ := placement.LinkNamed(s.Plan(), "EAST/east")
+		declare := func(down bool) {
+			s.SetLinkDown(east, down)
+			s.Run(300 * time.Millisecond)
+			s.settleDetours()
+		}
+		revive := func() {
+			s.Start(silentEast)
+			s.Run(5 * time.Second)
+			if s.settleDetours(); len(s.Plan().Detours) > 0 {
+				s.fatalf("the edge is back, and the plan has %+v", s.Plan().Detours)
+			}
+		}
+		for _, path := range []string{"vod", "live"} {
+			s.obtain(time.Second, "a film", silentEast, s.request(path, silentUse/2, 2*time.Minute))
+		}
+		declare(true)
+		if declare(false); s.Plan().Version != 1 {
+			s.fatalf("edges that have all heard got a new plan")
+		}
+		s.Run(time.Second)
+
+		s.Machines[silentEast].Kill()
+		left := s.leftBesideTheSilentEdge()
+		declare(true)
+		s.expectRoom(liveWest, left, "after the cut")
+		revive()
+		s.expectRoom(liveWest, unit.Gbps-silentUse, "once the edge has moved its films")
+
+		s.Machines[silentEast].Kill()
+		declare(false)
+		if room := s.roomAt(liveEast); room == 0 || room > unit.Gbps-silentUse {
+			s.failf(check.Overbooked, "after the repair, the east books %d kbps beside the dead edge's films", room)
+		}
+		revive()
 	})
 }
 

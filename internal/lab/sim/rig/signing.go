@@ -25,6 +25,7 @@ func (c *Cluster) FoundAt(features plan.Features) { foundAt(c.Plan(), features) 
 
 func foundAt(first *plan.Plan, features plan.Features) {
 	first.Features, first.Signers, first.Seal = features, nil, plan.Seal{}
+	first.KeepsDetours = first.KeepsDetours && first.Allows(plan.GrowthFeatures)
 	sign(nil, first)
 }
 

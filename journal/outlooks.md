@@ -1,0 +1,55 @@
+# Outlooks: turns after a cut, and room ahead of a planned one
+
+## The problem
+
+A planned outage kept no room. In a story with four edges and a way round of 1 Gbps, callers booked 2 Gbps past its start, and 200 reservations were stranded then.
+After a cut, each class asked for quota one refill after the one before. An edge that heard 150 ms late lost its call's room to another's television, with an inventory and with a `protect` list.
+
+Commit 17c7af15 had a mechanism for each. Its room ahead was escrowed, as a second link for each planned time. Needless refusals were 29 of its 101 failing seeds.
+
+## One exchange for both
+
+Both need one thing: what the other edges have yet to bring onto a link. So a report may carry the edge's **outlook**, and the steward answers with the sum of the others'. The edge decides the rest alone.
+
+| Part of an outlook | The steward's sum | What the edge does with it |
+| --- | --- | --- |
+| The first class that it has yet to move | The first of all edges', once each has answered a roll call and has the plan | A lesser class waits. |
+| What it will have on a link at a planned time, by class | The sum of the others' | It refuses what would not fit. |
+
+It replaces the stagger of one refill, which remains only until an upgrade is finished. Only the last row below was built.
+
+| Design for the room ahead | Why, or why not |
+| --- | --- |
+| Hold real quota of the way round, as a move's claim does | It would refuse a call at 22:00 for a film that moves at 02:00. |
+| Escrow a second link, as 17c7af15 did | The bound is hard. But a new link starts with no quota and no estimate, so it rejects while it is empty, and three of that tree's bugs came from reusing links' numbers. Adding links now needs a signature too. |
+| Escrow it as a class limit | Limits need no signature and reuse no number. But fences, refoundings, allowances and the boot mark all take a limit for a part of its link's use. |
+| Add up what the edges say (chosen) | Nothing is divided, so no room lies idle at another edge, and no ledger changes. The price is that edges can pass the room together, by what they book before they hear. |
+
+The overshoot is stranded at the start, as all of the excess was before. A needless refusal is lost for good, so we preferred that side.
+
+We also looked for a way to use the turns after a break, and the relief of a crowded link. The first deal out quota for use that is restored already, and the second begins only once a move has failed. Neither knows of an edge that has yet to hear.
+
+### How much is told
+
+An edge tells of a change once it exceeds its part of half the distance to the capacity, and the steward once the sum has moved by a quarter of that. So an empty link costs almost no messages, and a nearly full one is exact.
+A fall counts only from a two-hundredth of the capacity, or every release on a full link would cost a message to each edge. Both sides wait 0.2 ms for each edge between two pieces of news.
+
+### Renewals
+
+17c7af15 refused every class but the first alike. Then television that had booked the way round first could end a call that an unplanned cut would have kept. So the sums are by class, and a renewal need only fit beside its own class and those before it.
+
+### The three seconds after
+
+A lesser class now waits for its turn, and its edge has by then said that it follows the plan, which ends its detour. New requests could take its room meanwhile. So a forecast stays for 3 s past its time. After an unplanned cut nothing covers that wait, which a dead edge makes 0.4 s.
+
+## What chaos found
+
+Two of the first 150 seeds with outages failed, both by a forecast that never ended. In one, chaos took the inventory away by hand within the three seconds, which no command does. In the other it had added an edge that the inventory lacked, and the lingering forecast was appended to that edge's paths for good.
+The checker allows the first class a `KEPT` only if all that may outlast the time could fill 95% of the link, and never for a renewal. That sum includes what has been released, so it is loose. The stories and the audit hold the refusals to the true sums.
+
+`turns.pml` was written after the code, and found nothing.
+
+## The latent claims, read again
+
+A seeded story has callers come and go on a nearly full link, each request just behind a release, beside stranded reservations of two classes. In 600 seeds none overtook a stranded one of its class. Without latent claims, 8 of 40 seeds do.
+Its first version also failed 7 of 150 seeds, with `LINK_FULL` at 83 to 89%. In each, the link had been over 95% full until the release in that same step. What is freed of a full link goes to the stranded until the steward says otherwise, which is older than latent claims, so the story now allows it.
