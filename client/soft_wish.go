@@ -1,0 +1,195 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
+	"headroom/internal/host/stopwatch"
+)
+
+// This file asks for one wish of a SoftSession, and renews it.
+
+// softWish has the times of a wish, by the stopwatch. Each is zero for none.
+type softWish struct {
+	terms  *v1.EnsureRequest
+	until  time.Time // It is given up then.
+	booked time.Time // The booking ends then,
+	expiry time.Time // and the edge states this by its own clock.
+}
+
+var errSoftTimeout = reason.TimedOut.New("the edge did not answer in time")
+
+// timeout bounds each call.
+func (s *SoftSession) timeout() time.Duration { return min(2*time.Second, s.options.TTL/6) }
+
+// keep returns why a wish has ended, or nil if the caller has ended it.
+func (s *SoftSession) keep(terms *v1.EnsureRequest) (err error) {
+	s.raiseSequence()
+	w := &softWish{terms: terms, until: stopwatch.Now().Add(s.options.Patience)}
+	for s.lasts(w) {
+		sent := stopwatch.Now()
+		answer, failure := s.ask(w, reason.Of(err) == reason.Overdue && s.status.Playing == nil)
+		if !s.lasts(w) {
+			break
+		}
+		if answer.GetOutdated() && s.played == nil { // This box has restarted, with a clock that is behind.
+			s.sequence = answer.GetSequence()
+			s.raiseSequence()
+			continue
+		}
+		if err = failure; err == nil {
+			err = s.weigh(w, answer, sent)
+		}
+		s.ours = !isAnothers(err)
+		if isOver(err) || err != nil && s.status.Playing == nil && !mayPass(err) {
+			return err
+		}
+		s.sleep(w, s.pause(w, err), nil)
+	}
+	if stopwatch.Now().Before(w.until) {
+		return nil
+	}
+	return cmp.Or(err, errSoftTimeout)
+}
+
+func (s *SoftSession) lasts(w *softWish) bool { return stopwatch.Now().Before(w.until) && !s.interrupted() }
+
+func (s *SoftSession) pause(w *softWish, err error) time.Duration {
+	const longestOnAdvice, afterRejection = 10 * time.Second, 20 * time.Millisecond
+	least := s.timeout() / 8
+	switch _, rejected := errors.AsType[*RejectedError](err); {
+	case err == nil && s.status.Advice != nil:
+		return min(w.until.Sub(stopwatch.Now())/3, longestOnAdvice)
+	case err == nil:
+		return w.until.Sub(stopwatch.Now()) / 3
+	case rejected:
+		least = afterRejection
+	}
+	pause := max(least, w.booked.Sub(stopwatch.Now())/8, time.Millisecond)
+	return pause + rand.N(pause) // Boxes that fail together must not return together.
+}
+
+func (s *SoftSession) weigh(w *softWish, answer *v1.EnsureResponse, sent time.Time) (err error) {
+	if answer.GetOutdated() {
+		return &OutdatedError{answer.GetSequence(), standingIn(answer)}
+	}
+	held, now := cmp.Or(answer.GetAdmitted(), answer.GetStanding()), stopwatch.Now()
+	if held != nil && covers(held, w.terms) {
+		left := answer.GetExpiresIn().AsDuration()
+		w.book(held, sent.Add(left-left/softDriftPart-s.timeout()/4))
+	} else if held != nil || !w.booked.After(now) {
+		held, w.booked, w.expiry = nil, time.Time{}, time.Time{}
+		s.raiseSequence() // A repeat is not weighed again.
+	}
+	if rejection := answer.GetRejected(); rejection.GetAdvisory() {
+		w.until = slices.MaxFunc([]time.Time{w.booked, sent.Add(s.options.TTL)}, time.Time.Compare)
+		s.play(SoftStatus{Playing: w.terms, Reservation: held, Advice: rejection})
+		return nil
+	} else if rejection != nil {
+		err = rejectedError(rejection)
+	}
+	switch {
+	case w.booked.After(now):
+		w.until = w.booked
+		s.play(SoftStatus{Playing: w.terms, Reservation: cmp.Or(held, s.status.Reservation)})
+		return err
+	case s.status.Advice != nil && mayPass(err):
+		w.until = now.Add(min(w.until.Sub(now), s.options.Patience))
+	case s.status.Playing != nil:
+		w.until = time.Time{}
+	}
+	return cmp.Or(err, ErrNotHeld)
+}
+
+// Two clocks may run apart by one part in so many.
+const softDriftPart = 1000
+
+// book moves the booking no further than the stated expiry has moved, since an edge that was frozen grants less than it thinks.
+func (w *softWish) book(held *v1.Reservation, until time.Time) {
+	expiry := held.ExpiresAt.AsTime()
+	if moved := expiry.Sub(w.expiry); !w.expiry.IsZero() && moved >= 0 {
+		until = w.booked.Add(min(until.Sub(w.booked), moved+moved/softDriftPart))
+	}
+	w.booked, w.expiry = until, expiry
+}
+
+func (s *SoftSession) raiseSequence() {
+	s.sequence = max(s.sequence+1, uint64(max(0, time.Now().UnixMilli())))
+}
+
+// ask sends an Ensure, and gives it up if the wish ends first.
+func (s *SoftSession) ask(w *softWish, overdue bool) (answer *v1.EnsureResponse, err error) {
+	const usualWait = 200 * time.Millisecond
+	s.ours, s.tenant = true, w.terms.Tenant
+	release := s.releaseRequest()
+	if overdue {
+		s.raiseSequence()
+	}
+	r := proto.CloneOf(w.terms)
+	r.Id, r.Sequence, r.Ttl, r.Wait = s.id, s.sequence, durationpb.New(s.options.TTL), durationpb.New(min(usualWait, s.timeout()/2))
+	ctx, cancel := context.WithTimeout(context.Background(), s.timeout())
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
+		if overdue { // After a blackout its old reservation is in the way, and nothing flows on that.
+			err = s.sendRelease(ctx, release)
+		}
+		if err == nil {
+			answer, err = s.client.Admission.Ensure(ctx, r)
+		}
+	}()
+	s.sleep(w, w.until.Sub(stopwatch.Now()), answered)
+	cancel()
+	<-answered
+	return answer, err
+}
+
+func (s *SoftSession) releaseRequest() *v1.ReleaseRequest {
+	return &v1.ReleaseRequest{Id: s.id, Sequence: s.sequence, Tenant: s.tenant}
+}
+
+func (s *SoftSession) sendRelease(ctx context.Context, r *v1.ReleaseRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, s.timeout())
+	defer cancel()
+	_, err := s.client.Admission.Release(ctx, r)
+	return err
+}
+
+// sleep waits in slices, since a timer does not count a suspension.
+func (s *SoftSession) sleep(w *softWish, d time.Duration, done <-chan struct{}) {
+	for end := stopwatch.Now().Add(d); s.lasts(w) && stopwatch.Now().Before(end); {
+		select {
+		case <-done:
+			return
+		case <-s.wake:
+		case <-time.After(min(end.Sub(stopwatch.Now()), w.until.Sub(stopwatch.Now()), wakeCheck)):
+		}
+	}
+}
+
+// mayPass reports whether asking again may succeed within moments.
+func mayPass(err error) bool {
+	if rejected, ok := errors.AsType[*RejectedError](err); ok {
+		return slices.Contains([]v1.Reason{v1.Reason_REASON_QUOTA_ON_ITS_WAY, v1.Reason_REASON_CATCHING_UP, v1.Reason_REASON_REJECTED_BEFORE}, rejected.Reason)
+	}
+	return cutShort(err) || reason.Of(err) == reason.Overloaded
+}
+
+func isAnothers(err error) bool {
+	_, outdated := errors.AsType[*OutdatedError](err)
+	return outdated || reason.Of(err) == reason.IDInUse
+}
+
+// isOver reports whether somebody else has taken or ended the id.
+func isOver(err error) bool {
+	return isAnothers(err) || reason.Of(err) == reason.IDEnded || reason.Of(err) == reason.MaybeLost
+}

@@ -1,0 +1,202 @@
+"""The plain calls, as JSON over HTTP."""
+
+import http.client
+import ipaddress
+import json
+import os
+import selectors
+import ssl
+import threading
+import urllib.parse
+from collections.abc import Mapping, Sequence
+from typing import Any, Self, cast
+
+from .messages import Decision, EnsureRequest, EnsureResponse, HintRequest, Json, Reservation, ReserveRequest
+
+_MOST_IDLE = 8
+
+
+class CallError(Exception):
+    """A call has failed. Go by the reason, such as "ID_ENDED". A rejection is an answer, and no error."""
+
+    def __init__(self, code: str, reason: str, message: str) -> None:
+        super().__init__(f"{reason}: {message}")
+        self.code, self.reason = code, reason
+
+    @property
+    def transient(self) -> bool:
+        """The same call may succeed later, and this attempt may have taken effect."""
+        return self.reason == "OVERLOADED" or self.code in ("unavailable", "deadline_exceeded", "internal", "canceled", "unknown")
+
+
+class _UnsentError(CallError):
+    """No connection could be made."""
+
+
+def _read_answer(status: int, body: bytes) -> Json:
+    try:
+        answer = json.loads(body)
+    except ValueError:
+        answer = None
+    if not isinstance(answer, dict) or (status != 200 and "code" not in answer):
+        raise CallError("unknown", "UNKNOWN", f"HTTP status {status} came with no answer of an edge's")
+    if status == 200:
+        return answer
+    reasons = (d.get("debug", {}).get("reason") for d in answer.get("details", ()) if d.get("type") == "google.rpc.ErrorInfo")
+    raise CallError(answer["code"], next(reasons, None) or "UNKNOWN", answer.get("message", ""))
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return host == "localhost" or ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return False
+
+
+class _Address:
+    """One node, and the idle connections to it."""
+
+    def __init__(self, url: str, tls: ssl.SSLContext | None, has_token: bool) -> None:
+        parts = urllib.parse.urlsplit(url)
+        if parts.scheme not in ("http", "https") or not parts.hostname or parts.path.strip("/"):
+            raise ValueError(f"{url!r} is not an address such as https://10.0.0.1:7101")
+        if has_token and parts.scheme == "http" and not _is_loopback(parts.hostname):
+            raise ValueError(f"refusing to send a token to {url} without TLS: use https")
+        self._url, self._host = url, parts.hostname
+        self._tls = (tls or ssl.create_default_context()) if parts.scheme == "https" else None
+        self._port = parts.port or (443 if self._tls else 80)
+        self._idle: list[http.client.HTTPConnection] = []
+        self._lock = threading.Lock()
+
+    def post(self, path: str, body: bytes, headers: Mapping[str, str], timeout: float) -> Json:
+        connection = self._take_idle() or self._connect(timeout)
+        try:
+            connection.sock.settimeout(timeout)
+            connection.request("POST", path, body, headers)
+            response = connection.getresponse()
+            answer = response.read()
+        except (OSError, http.client.HTTPException) as error:
+            connection.close()
+            if isinstance(error, TimeoutError):
+                raise CallError("deadline_exceeded", "TIMED_OUT", f"{self._url} did not answer in time") from error
+            raise CallError("unavailable", "UNAVAILABLE", f"the connection to {self._url} broke: {error}") from error
+        with self._lock:
+            if connection.sock and len(self._idle) < _MOST_IDLE:
+                self._idle.append(connection)
+            else:
+                connection.close()
+        return _read_answer(response.status, answer)
+
+    def _take_idle(self) -> http.client.HTTPConnection | None:
+        with self._lock:
+            while self._idle:
+                connection = self._idle.pop()
+                with selectors.DefaultSelector() as selector:
+                    selector.register(connection.sock, selectors.EVENT_READ)
+                    if not selector.select(0):  # Only its end could be waiting to be read.
+                        return connection
+                connection.close()
+        return None
+
+    def _connect(self, timeout: float) -> http.client.HTTPConnection:
+        connection = (
+            http.client.HTTPSConnection(self._host, self._port, timeout=timeout, context=self._tls)
+            if self._tls
+            else http.client.HTTPConnection(self._host, self._port, timeout=timeout)
+        )
+        try:
+            connection.connect()
+        except OSError as error:
+            connection.close()
+            raise _UnsentError("unavailable", "UNAVAILABLE", f"cannot reach {self._url}: {error}") from error
+        return connection
+
+    def close(self) -> None:
+        with self._lock:
+            while self._idle:
+                self._idle.pop().close()
+
+
+class Client:
+    """Calls one edge, or a gateway. Threads may share it. It follows no redirect, and uses no proxy.
+
+    Give both addresses of an edge that has a standby. A call goes on to the other if the first has done nothing with it.
+    After any other failure that may pass, the next call begins at the other. The timeout is for each wait on the network.
+    """
+
+    def __init__(
+        self,
+        addresses: str | Sequence[str],
+        *,
+        token: str = "",
+        ca: str = "",
+        edge: str = "",
+        subscriber: str = "",
+        timeout: float = 12,
+    ) -> None:
+        tls = ssl.create_default_context(cadata=ca) if ca else None
+        self._addresses = [_Address(url, tls, bool(token)) for url in ([addresses] if isinstance(addresses, str) else addresses)]
+        if not self._addresses:
+            raise ValueError("give the edge's address")
+        headers = {
+            "Content-Type": "application/json",
+            "Authorization": token and f"Bearer {token}",
+            "Headroom-Edge": edge,
+            "Headroom-Subscriber": subscriber,
+        }
+        self._headers = {name: value for name, value in headers.items() if value}
+        self._timeout, self._leader = timeout, 0
+
+    @classmethod
+    def from_credential(cls, addresses: str | Sequence[str], file: str | os.PathLike[str], **options: Any) -> Self:
+        """Takes the token and the CA from a file such as the cluster's client.json."""
+        with open(file, encoding="utf-8-sig") as text:
+            credential = json.load(text)
+        return cls(addresses, token=credential["token"], ca=credential.get("ca") or "", **options)
+
+    def call(self, method: str, request: Mapping[str, object], timeout: float | None = None) -> Json:
+        """Calls any method of AdmissionService that is not a stream, or raises CallError."""
+        path, body = f"/headroom.v1.AdmissionService/{method}", json.dumps(request).encode()
+        at, untried = self._leader, len(self._addresses)
+        while True:
+            try:
+                return self._addresses[at].post(path, body, self._headers, timeout or self._timeout)
+            except CallError as error:
+                if error.transient:
+                    self._leader = at = (at + 1) % len(self._addresses)
+                untried -= 1
+                if not untried or not (isinstance(error, _UnsentError) or error.reason == "NOT_LEADER"):
+                    raise
+
+    def ensure(self, request: EnsureRequest) -> EnsureResponse:
+        return cast(EnsureResponse, self.call("Ensure", request))
+
+    def reserve(self, request: ReserveRequest) -> Decision:
+        return cast(Decision, self.call("Reserve", request))
+
+    def extend(self, id: str, ttl: str, **fields: str) -> Decision:
+        return cast(Decision, self.call("Extend", {"id": id, "ttl": ttl, **fields}))
+
+    def modify(self, id: str, **fields: object) -> Decision:
+        return cast(Decision, self.call("Modify", {"id": id, **fields}))
+
+    def release(self, id: str, **fields: str | int) -> None:
+        self.call("Release", {"id": id, **fields})
+
+    def get(self, id: str, **fields: str) -> Reservation:
+        return cast(Reservation, self.call("Get", {"id": id, **fields})["reservation"])
+
+    def hint(self, request: HintRequest) -> None:
+        """Says that a request with this id is likely within a second, so that the edge fetches the quota."""
+        self.call("Hint", request)
+
+    def close(self) -> None:
+        """Closes the idle connections."""
+        for address in self._addresses:
+            address.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

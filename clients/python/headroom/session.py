@@ -1,0 +1,252 @@
+"""A reservation that follows one screen's wishes, on Ensure. docs/clients.md has the rules that every client follows."""
+
+import copy
+import datetime
+import logging
+import math
+import random
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future
+from dataclasses import dataclass
+from typing import Self, cast
+
+from .client import CallError, Client
+from .messages import EnsureResponse, Option, Rejection, Reservation, Terms, duration, seconds
+from .stopwatch import now
+
+_WAKE_CHECK = 0.1  # No wait is longer, since a wait does not count a suspension.
+_DRIFT = 1.001  # Two clocks may run apart by this much.
+_NOT_OURS = ("ID_IN_USE", "OUTDATED")
+_OVER = (*_NOT_OURS, "ID_ENDED", "MAYBE_LOST")
+
+
+class RejectedError(Exception):
+    """The edge has no room for a wish."""
+
+    def __init__(self, rejection: Rejection) -> None:
+        super().__init__(f"{rejection['reason']} on {rejection['link']!r}")
+        self.rejection, self.reason = rejection, rejection["reason"]
+
+    @property
+    def transient(self) -> bool:
+        """Asking again may succeed within moments."""
+        return self.reason in ("REASON_QUOTA_ON_ITS_WAY", "REASON_CATCHING_UP", "REASON_REJECTED_BEFORE")
+
+
+Failure = CallError | RejectedError
+
+
+@dataclass(frozen=True)
+class Status:
+    """What may flow now. If playing is None, nothing may."""
+
+    playing: Terms | None = None
+    reservation: Reservation | None = None  # It shows the option that was taken. It is None if only advice lets the wish play.
+    advice: Rejection | None = None  # The edge would have rejected the wish, but does not enforce that.
+    error: Failure | None = None  # This is why a wish has failed, or been lost.
+    trying: bool = False  # The session is asking for a wish, and another status will follow.
+
+
+def _covers(held: Reservation, wish: Terms) -> bool:
+    def fits(option: Option) -> bool:
+        route = option if option.get("path") or option.get("links") else wish
+        return (
+            (held["path"] == route["path"] if route.get("path") else sorted(held["links"]) == sorted(route.get("links", ())))
+            and held["group"] == (option.get("group") or wish.get("group", ""))
+            and held["kbps"] >= (option.get("kbps") or wish.get("kbps", 0))
+        )
+
+    return any(map(fits, wish.get("options") or [Option()]))
+
+
+class Session:
+    """Keeps the latest wish reserved under one id, and tells on_change what may flow.
+
+    on_change runs on the session's thread, before the next call to the edge, so it must stop the stream and return quickly.
+    A new wish is asked for until the patience is over. The ttl and the patience are in seconds.
+    """
+
+    def __init__(self, client: Client, id: str, on_change: Callable[[Status], None], *, ttl: float = 90, patience: float = 5) -> None:
+        if ttl <= 0:
+            raise ValueError("the ttl must be above zero")
+        self._client, self._id, self._on_change, self._ttl, self._patience = client, id, on_change, ttl, patience
+        self._timeout = min(2, ttl / 6)
+        self._wake = threading.Event()
+        self._lock = threading.Lock()
+        self._latest: Terms | None = None  # The thread has yet to take this up.
+        self._closed = False
+        # The rest is the thread's.
+        self._status = Status()
+        self._played: Terms | None = None  # A change that fails goes back to this.
+        self._sequence, self._tenant, self._ours = 0, "", False
+        self._booked, self._expiry = -math.inf, math.inf  # The booking's end by the stopwatch, and as the edge states it.
+        self._until = -math.inf  # The wish is given up then.
+        self._thread = threading.Thread(target=self._run, name=f"headroom {id}", daemon=True)
+        self._thread.start()
+
+    def tune(self, wish: Terms) -> None:
+        """States a new wish, and returns at once. The last one wins."""
+        with self._lock:
+            if self._closed:
+                raise RuntimeError("the session has been released")
+            self._latest = copy.deepcopy(wish)
+        self._wake.set()
+
+    def release(self) -> None:
+        """Stops the stream, and ends the session. If the edge cannot be told within the patience, the reservation expires."""
+        self._closed = True
+        self._wake.set()
+        if threading.current_thread() is not self._thread:
+            self._thread.join()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.release()
+
+    def _run(self) -> None:
+        while not self._closed:
+            self._sleep(math.inf)
+            with self._lock:
+                wish, self._latest = self._latest, None
+            error = None
+            while wish is not None and not self._interrupted():
+                self._report(Status(error=error, trying=True))
+                error = self._keep(wish)
+                if error and (self._status.playing is not None or self._played is wish or error.reason in _OVER):
+                    self._played = None
+                wish = self._played if error else None
+            if error:
+                self._report(Status(error=error))
+        if self._status.playing is not None or self._status.trying:
+            self._report(Status())
+        self._release()
+
+    def _keep(self, wish: Terms) -> Failure | None:
+        """Asks for a wish, and renews it. It returns why that has ended, or None if the caller has ended it."""
+        self._raise_sequence()
+        self._booked, self._expiry, self._until = -math.inf, math.inf, now() + self._patience
+        error: Failure | None = None
+        while now() < self._until and not self._interrupted():
+            sent = now()
+            answer = self._ask(wish, overdue=error is not None and error.reason == "OVERDUE" and self._status.playing is None)
+            if answer is None:
+                break
+            if not isinstance(answer, CallError) and answer.get("outdated") and self._played is None:
+                self._sequence = int(answer["sequence"])  # This box has restarted, with a clock that is behind.
+                self._raise_sequence()
+                continue
+            if error := answer if isinstance(answer, CallError) else self._weigh(wish, answer, sent):
+                self._ours = error.reason not in _NOT_OURS
+                if error.reason in _OVER or (self._status.playing is None and not error.transient):
+                    return error
+            self._sleep(min(now() + self._pause(error), self._until))
+        if now() < self._until:
+            return None
+        return error or CallError("deadline_exceeded", "TIMED_OUT", "the edge did not answer in time")
+
+    def _pause(self, error: Failure | None) -> float:
+        left = self._until - now()
+        if error is None:
+            return min(left / 3, 10 if self._status.advice else math.inf)
+        least = self._timeout / 8 if isinstance(error, CallError) else 0.02
+        return max(least, (self._booked - now()) / 8) * random.uniform(1, 2)  # Boxes that fail together must not return together.
+
+    def _weigh(self, wish: Terms, answer: EnsureResponse, sent: float) -> Failure | None:
+        if answer.get("outdated"):
+            return CallError("aborted", "OUTDATED", "another caller is using the id")
+        held, rejected = answer.get("admitted") or answer.get("standing"), answer.get("rejected")
+        if held and _covers(held, wish):
+            self._book(held, sent + seconds(answer["expiresIn"]) / _DRIFT - self._timeout / 4)
+        elif held or self._booked <= now():
+            held, self._booked, self._expiry = None, -math.inf, math.inf
+            self._raise_sequence()  # A repeat is not weighed again.
+        if rejected and rejected.get("advisory"):
+            self._until = max(self._booked, sent + self._ttl)
+            self._play(Status(wish, held, advice=rejected))
+            return None
+        if self._booked > now():
+            self._until = self._booked
+            self._play(Status(wish, held or self._status.reservation))
+        elif self._status.playing is not None:
+            excused = self._status.advice and rejected and RejectedError(rejected).transient
+            self._until = min(self._until, now() + self._patience) if excused else -math.inf
+        if rejected:
+            return RejectedError(rejected)
+        return None if self._booked > now() else CallError("aborted", "NOT_HELD", "the id does not hold the wish")
+
+    def _book(self, held: Reservation, until: float) -> None:
+        # An edge that was frozen grants less than it thinks, so the booking moves no further than the stated expiry has.
+        expiry = datetime.datetime.fromisoformat(held["expiresAt"]).timestamp()
+        if expiry >= self._expiry:
+            until = min(until, self._booked + (expiry - self._expiry) * _DRIFT)
+        self._booked, self._expiry = until, expiry
+
+    def _play(self, status: Status) -> None:
+        def shown(s: Status) -> object:
+            held = s.reservation
+            return s.playing, held and (held["path"], held["group"], held["kbps"]), s.advice and s.advice["reason"]
+
+        self._played = status.playing
+        if shown(status) != shown(self._status):
+            self._report(status)
+
+    def _report(self, status: Status) -> None:
+        self._status = status
+        try:
+            self._on_change(status)
+        except Exception:
+            logging.getLogger(__name__).exception("on_change has failed")
+
+    def _raise_sequence(self) -> None:
+        self._sequence = max(self._sequence + 1, time.time_ns() // 1_000_000)
+
+    def _ask(self, wish: Terms, overdue: bool) -> EnsureResponse | CallError | None:
+        """Sends an Ensure. It returns None if the wish ends first."""
+        self._ours, self._tenant = True, wish.get("tenant", "")
+        release = self._release_request()
+        if overdue:
+            self._raise_sequence()
+        wait = duration(min(0.2, self._timeout / 2))
+        request = {**wish, "id": self._id, "sequence": str(self._sequence), "ttl": duration(self._ttl), "wait": wait}
+        answer: Future[EnsureResponse | CallError] = Future()
+
+        def send() -> None:
+            try:
+                if overdue:  # After a blackout its old reservation is in the way, and nothing flows on that.
+                    self._client.call("Release", release, self._timeout)
+                answer.set_result(cast(EnsureResponse, self._client.call("Ensure", request, self._timeout)))
+            except CallError as error:
+                answer.set_result(error)
+            except (TypeError, ValueError) as error:
+                answer.set_result(CallError("invalid_argument", "INVALID_REQUEST", str(error)))
+            self._wake.set()
+
+        threading.Thread(target=send, daemon=True).start()  # A socket's timeout bounds each read, and not the call.
+        self._sleep(self._until, answer.done)
+        return answer.result() if answer.done() and now() < self._until and not self._interrupted() else None
+
+    def _release_request(self) -> dict[str, str]:
+        return {"id": self._id, "sequence": str(self._sequence), "tenant": self._tenant}
+
+    def _release(self) -> None:
+        end = now() + self._patience
+        while self._ours and now() < end:
+            try:
+                self._client.call("Release", self._release_request(), self._timeout)
+                return
+            except CallError as error:
+                if not error.transient:
+                    return
+                time.sleep(self._timeout / 8)
+
+    def _interrupted(self) -> bool:
+        return self._closed or self._latest is not None
+
+    def _sleep(self, end: float, done: Callable[[], bool] = bool) -> None:
+        while (left := end - now()) > 0 and not self._interrupted() and not done():
+            self._wake.wait(min(left, _WAKE_CHECK) if end < math.inf else None)
+            self._wake.clear()

@@ -1,0 +1,184 @@
+// The plain calls, as JSON over HTTP.
+
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import http from "node:http";
+import https from "node:https";
+import { isIPv4 } from "node:net";
+import { text } from "node:stream/consumers";
+import type * as api from "./messages.js";
+
+const TRANSIENT = ["unavailable", "deadline_exceeded", "internal", "canceled", "unknown"];
+
+/** A call has failed. Go by the reason, such as "ID_ENDED". A rejection is an answer, and no error. */
+export class CallError extends Error {
+  override name = "CallError";
+
+  constructor(
+    readonly code: string,
+    readonly reason: string,
+    message: string,
+  ) {
+    super(`${reason}: ${message}`);
+  }
+
+  /** The same call may succeed later, and this attempt may have taken effect. */
+  get transient(): boolean {
+    return this.reason === "OVERLOADED" || TRANSIENT.includes(this.code);
+  }
+}
+
+/** No connection could be made. */
+class UnsentError extends CallError {}
+
+interface ErrorBody {
+  code?: string;
+  message?: string;
+  details?: { type?: string; debug?: { reason?: string } }[];
+}
+
+function readAnswer(status: number | undefined, body: string): object {
+  let answer: ErrorBody | null = null;
+  try {
+    answer = JSON.parse(body) as ErrorBody | null;
+  } catch {
+    // A proxy has answered.
+  }
+  if (typeof answer === "object" && answer && status === 200) return answer;
+  if (!answer?.code) throw new CallError("unknown", "UNKNOWN", `HTTP status ${status} came with no answer of an edge's`);
+  const info = answer.details?.find((detail) => detail.type === "google.rpc.ErrorInfo");
+  throw new CallError(answer.code, info?.debug?.reason ?? "UNKNOWN", answer.message ?? "");
+}
+
+const isLoopback = (host: string): boolean => host === "localhost" || host === "[::1]" || (isIPv4(host) && host.startsWith("127."));
+
+export interface ClientOptions {
+  token?: string;
+  /** The cluster's CA, as PEM. Without it the system's are trusted. */
+  ca?: string;
+  /** These say which edge is meant, as a gateway needs. */
+  edge?: string;
+  subscriber?: string;
+  /** For each address that a call tries. The default is 12,000. */
+  timeoutMs?: number;
+}
+
+/** One node, and the connections to it. */
+class Address {
+  readonly #url: URL;
+  readonly #protocol: typeof http | typeof https;
+  readonly agent: http.Agent;
+
+  constructor(address: string, { token, ca }: ClientOptions) {
+    const url = (this.#url = new URL(address));
+    if (!["http:", "https:"].includes(url.protocol) || url.pathname !== "/") {
+      throw new TypeError(`${address} is not an address such as https://10.0.0.1:7101`);
+    }
+    if (token && url.protocol === "http:" && !isLoopback(url.hostname)) {
+      throw new TypeError(`refusing to send a token to ${address} without TLS: use https`);
+    }
+    this.#protocol = url.protocol === "https:" ? https : http;
+    this.agent = new this.#protocol.Agent({ keepAlive: true, maxFreeSockets: 8, ca });
+  }
+
+  async post(path: string, body: string, headers: Record<string, string>, timeoutMs: number): Promise<object> {
+    const request = this.#protocol.request(this.#url, { method: "POST", path, headers, agent: this.agent });
+    let sent = false;
+    let late = false;
+    const timer = setTimeout(() => {
+      late = true;
+      request.destroy(new Error("no answer came in time"));
+    }, timeoutMs);
+    request.on("finish", () => (sent = true));
+    request.on("error", () => undefined); // The reading below fails too.
+    try {
+      const [response] = (await once(request.end(body), "response")) as [http.IncomingMessage];
+      return readAnswer(response.statusCode, await text(response));
+    } catch (error) {
+      if (error instanceof CallError) throw error;
+      const origin = this.#url.origin;
+      if (!sent) throw new UnsentError("unavailable", "UNAVAILABLE", `cannot reach ${origin}: ${String(error)}`);
+      if (late) throw new CallError("deadline_exceeded", "TIMED_OUT", `${origin} did not answer in time`);
+      throw new CallError("unavailable", "UNAVAILABLE", `the connection to ${origin} broke: ${String(error)}`);
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+}
+
+/**
+ * Calls one edge, or a gateway. It follows no redirect, and uses no proxy.
+ *
+ * Give both addresses of an edge that has a standby. A call goes on to the other if the first has done nothing with it.
+ * After any other failure that may pass, the next call begins at the other.
+ */
+export class Client {
+  readonly #addresses: Address[];
+  readonly #headers: Record<string, string> = { "Content-Type": "application/json" };
+  readonly #timeoutMs: number;
+  #leader = 0;
+
+  constructor(addresses: string | string[], options: ClientOptions = {}) {
+    this.#addresses = [addresses].flat().map((address) => new Address(address, options));
+    if (this.#addresses.length === 0) throw new TypeError("give the edge's address");
+    if (options.token) this.#headers["Authorization"] = `Bearer ${options.token}`;
+    if (options.edge) this.#headers["Headroom-Edge"] = options.edge;
+    if (options.subscriber) this.#headers["Headroom-Subscriber"] = options.subscriber;
+    this.#timeoutMs = options.timeoutMs ?? 12_000;
+  }
+
+  /** Takes the token and the CA from a file such as the cluster's client.json. */
+  static fromCredential(addresses: string | string[], file: string, options: ClientOptions = {}): Client {
+    const { token, ca } = JSON.parse(new TextDecoder().decode(readFileSync(file))) as ClientOptions;
+    return new Client(addresses, { ...options, token, ca: ca || undefined });
+  }
+
+  /** Calls any method of AdmissionService that is not a stream, or throws a CallError. */
+  async call<Answer = unknown>(method: string, request: object, timeoutMs = this.#timeoutMs): Promise<Answer> {
+    const path = `/headroom.v1.AdmissionService/${method}`;
+    const body = JSON.stringify(request);
+    for (let at = this.#leader, untried = this.#addresses.length; ; ) {
+      try {
+        return (await this.#addresses[at]?.post(path, body, this.#headers, timeoutMs)) as Answer;
+      } catch (error) {
+        if (!(error instanceof CallError) || !error.transient) throw error;
+        this.#leader = at = (at + 1) % this.#addresses.length;
+        if (--untried === 0 || !(error instanceof UnsentError || error.reason === "NOT_LEADER")) throw error;
+      }
+    }
+  }
+
+  ensure(request: api.EnsureRequest): Promise<api.EnsureResponse> {
+    return this.call("Ensure", request);
+  }
+
+  reserve(request: api.ReserveRequest): Promise<api.Decision> {
+    return this.call("Reserve", request);
+  }
+
+  extend(request: api.ExtendRequest): Promise<api.Decision> {
+    return this.call("Extend", request);
+  }
+
+  modify(request: api.ModifyRequest): Promise<api.Decision> {
+    return this.call("Modify", request);
+  }
+
+  async release(request: api.ReleaseRequest): Promise<void> {
+    await this.call("Release", request);
+  }
+
+  async get(request: api.GetRequest): Promise<api.Reservation> {
+    return (await this.call<{ reservation: api.Reservation }>("Get", request)).reservation;
+  }
+
+  /** Says that a request with this id is likely within a second, so that the edge fetches the quota. */
+  async hint(request: api.HintRequest): Promise<void> {
+    await this.call("Hint", request);
+  }
+
+  /** Closes the connections. */
+  close(): void {
+    for (const address of this.#addresses) address.agent.destroy();
+  }
+}

@@ -1,0 +1,275 @@
+// A reservation that follows one screen's wishes, on Ensure. docs/clients.md has the rules that every client follows.
+
+import { setTimeout as delay } from "node:timers/promises";
+import { CallError, type Client } from "./client.js";
+import type { EnsureResponse, Option, Rejection, ReleaseRequest, Reservation, Terms } from "./messages.js";
+import { now, SLEW } from "./stopwatch.js";
+
+const WAKE_CHECK_MS = 100; // No wait is longer, since a timer does not count a suspension.
+const DRIFT = 1.001; // Two clocks may run apart by this much.
+const NOT_OURS = ["ID_IN_USE", "OUTDATED"];
+const OVER = [...NOT_OURS, "ID_ENDED", "MAYBE_LOST"];
+
+/** The edge has no room for a wish. */
+export class RejectedError extends Error {
+  override name = "RejectedError";
+  readonly reason: string;
+
+  constructor(readonly rejection: Rejection) {
+    super(`${rejection.reason} on "${rejection.link}"`);
+    this.reason = rejection.reason;
+  }
+
+  /** Asking again may succeed within moments. */
+  get transient(): boolean {
+    return ["REASON_QUOTA_ON_ITS_WAY", "REASON_CATCHING_UP", "REASON_REJECTED_BEFORE"].includes(this.reason);
+  }
+}
+
+type Failure = CallError | RejectedError;
+
+/** What may flow now. Without playing, nothing may. */
+export interface Status {
+  playing?: Terms;
+  /** It shows the option that was taken. It is absent if only advice lets the wish play. */
+  reservation?: Reservation;
+  /** The edge would have rejected the wish, but does not enforce that. */
+  advice?: Rejection;
+  /** This is why a wish has failed, or been lost. */
+  error?: CallError | RejectedError;
+  /** The session is asking for a wish, and another status will follow. */
+  trying?: boolean;
+}
+
+export interface SessionOptions {
+  /** The default is 90,000. */
+  ttlMs?: number;
+  /** A new wish is asked for until this is over. The default is 5,000. */
+  patienceMs?: number;
+}
+
+function covers(held: Reservation, wish: Terms): boolean {
+  const sorted = (links: string[] = []) => JSON.stringify([...links].sort());
+  return (wish.options?.length ? wish.options : [{}]).some((option: Option) => {
+    const route = option.path || option.links?.length ? option : wish;
+    return (
+      (route.path ? held.path === route.path : sorted(held.links) === sorted(route.links)) &&
+      held.group === (option.group || wish.group || "") &&
+      held.kbps >= (option.kbps || wish.kbps || 0)
+    );
+  });
+}
+
+const duration = (ms: number): string => `${(ms / 1000).toFixed(3)}s`;
+
+/**
+ * Keeps the latest wish reserved under one id, and tells onChange what may flow.
+ * onChange runs before the next call to the edge, so it must stop the stream before it returns.
+ */
+export class Session {
+  readonly #client: Client;
+  readonly #id: string;
+  readonly #onChange: (status: Status) => void;
+  readonly #ttl: number;
+  readonly #patience: number;
+  readonly #timeout: number;
+  readonly #ended: Promise<void>;
+  #wake = (): void => undefined;
+  #latest?: Terms; // It has yet to be taken up.
+  #closed = false;
+  #status: Status = {};
+  #played?: Terms; // A change that fails goes back to this.
+  #sequence = 0n;
+  #tenant?: string;
+  #ours = false;
+  #booked = -Infinity; // The booking's end by the stopwatch,
+  #expiry = Infinity; // and as the edge states it.
+  #until = -Infinity; // The wish is given up then.
+
+  constructor(client: Client, id: string, onChange: (status: Status) => void, { ttlMs = 90_000, patienceMs = 5000 }: SessionOptions = {}) {
+    if (!(ttlMs > 0)) throw new RangeError("the ttl must be above zero");
+    this.#client = client;
+    this.#id = id;
+    this.#onChange = onChange;
+    this.#ttl = ttlMs;
+    this.#patience = patienceMs;
+    this.#timeout = Math.min(2000, ttlMs / 6);
+    this.#ended = this.#run();
+  }
+
+  /** States a new wish, and returns at once. The last one wins. */
+  tune(wish: Terms): void {
+    if (this.#closed) throw new Error("the session has been released");
+    this.#latest = structuredClone(wish);
+    this.#wake();
+  }
+
+  /** Stops the stream, and ends the session. If the edge cannot be told within the patience, the reservation expires. */
+  release(): Promise<void> {
+    this.#closed = true;
+    this.#wake();
+    return this.#ended;
+  }
+
+  async #run(): Promise<void> {
+    while (!this.#closed) {
+      await this.#sleep(Infinity);
+      let wish = this.#latest;
+      let error: Failure | undefined;
+      this.#latest = undefined;
+      while (wish && !this.#interrupted()) {
+        this.#report({ error, trying: true });
+        error = await this.#keep(wish);
+        if (error && (this.#status.playing || this.#played === wish || OVER.includes(error.reason))) this.#played = undefined;
+        wish = error && this.#played;
+      }
+      if (error) this.#report({ error });
+    }
+    if (this.#status.playing || this.#status.trying) this.#report({});
+    await this.#release();
+  }
+
+  /** Asks for a wish, and renews it. It returns why that has ended, or nothing if the caller has ended it. */
+  async #keep(wish: Terms): Promise<Failure | undefined> {
+    this.#unbook();
+    this.#until = now() + this.#patience;
+    let error: Failure | undefined;
+    while (now() < this.#until && !this.#interrupted()) {
+      const sent = now();
+      const answer = await this.#ask(wish, error?.reason === "OVERDUE" && !this.#status.playing);
+      if (!answer) break;
+      if (!(answer instanceof CallError) && answer.outdated && !this.#played) {
+        this.#sequence = BigInt(answer.sequence ?? 0); // This box has restarted, with a clock that is behind.
+        this.#raiseSequence();
+        continue;
+      }
+      error = answer instanceof CallError ? answer : this.#weigh(wish, answer, sent);
+      if (error) {
+        this.#ours = !NOT_OURS.includes(error.reason);
+        if (OVER.includes(error.reason) || (!this.#status.playing && !error.transient)) return error;
+      }
+      await this.#sleep(Math.min(now() + this.#pause(error), this.#until));
+    }
+    if (now() < this.#until) return undefined;
+    return error ?? new CallError("deadline_exceeded", "TIMED_OUT", "the edge did not answer in time");
+  }
+
+  #pause(error?: Failure): number {
+    if (!error) return Math.min((this.#until - now()) / 3, this.#status.advice ? 10_000 : Infinity);
+    const least = error instanceof CallError ? this.#timeout / 8 : 20;
+    return Math.max(least, (this.#booked - now()) / 8) * (1 + Math.random()); // Boxes that fail together must not return together.
+  }
+
+  #weigh(wish: Terms, answer: EnsureResponse, sent: number): Failure | undefined {
+    if (answer.outdated) return new CallError("aborted", "OUTDATED", "another caller is using the id");
+    let held = answer.admitted ?? answer.standing;
+    if (held && covers(held, wish)) {
+      this.#book(held, sent + parseFloat(answer.expiresIn ?? "0") * 1000 * (1 - SLEW) - this.#timeout / 4);
+    } else if (held || this.#booked <= now()) {
+      held = undefined;
+      this.#unbook();
+    }
+    if (answer.rejected?.advisory) {
+      this.#until = Math.max(this.#booked, sent + this.#ttl);
+      this.#play({ playing: wish, reservation: held, advice: answer.rejected });
+      return undefined;
+    }
+    const rejected = answer.rejected && new RejectedError(answer.rejected);
+    if (this.#booked > now()) {
+      this.#until = this.#booked;
+      this.#play({ playing: wish, reservation: held ?? this.#status.reservation });
+      return rejected;
+    }
+    if (this.#status.playing) {
+      this.#until = this.#status.advice && rejected?.transient ? Math.min(this.#until, now() + this.#patience) : -Infinity;
+    }
+    return rejected ?? new CallError("aborted", "NOT_HELD", "the id does not hold the wish");
+  }
+
+  #book(held: Reservation, until: number): void {
+    // An edge that was frozen grants less than it thinks, so the booking moves no further than the stated expiry has.
+    const expiry = Date.parse(held.expiresAt);
+    this.#booked = expiry >= this.#expiry ? Math.min(until, this.#booked + (expiry - this.#expiry) * DRIFT) : until;
+    this.#expiry = expiry;
+  }
+
+  /** The edge does not weigh a repeat again, so a wish that it does not hold needs a new sequence. */
+  #unbook(): void {
+    this.#booked = -Infinity;
+    this.#expiry = Infinity;
+    this.#raiseSequence();
+  }
+
+  #raiseSequence(): void {
+    const time = BigInt(Date.now());
+    this.#sequence = time > this.#sequence ? time : this.#sequence + 1n;
+  }
+
+  #play(status: Status): void {
+    const shown = ({ reservation: held, advice }: Status) => JSON.stringify([held?.path, held?.group, held?.kbps, advice?.reason]);
+    this.#played = status.playing;
+    if (!this.#status.playing || shown(status) !== shown(this.#status)) this.#report(status);
+  }
+
+  #report(status: Status): void {
+    this.#status = status;
+    try {
+      this.#onChange(status);
+    } catch (error) {
+      process.emitWarning(`onChange has failed: ${String(error)}`);
+    }
+  }
+
+  /** Sends an Ensure. It returns nothing if the wish ends first. */
+  async #ask(wish: Terms, overdue: boolean): Promise<EnsureResponse | CallError | undefined> {
+    this.#ours = true;
+    this.#tenant = wish.tenant;
+    const release = this.#releaseRequest();
+    if (overdue) this.#raiseSequence();
+    const wait = duration(Math.min(200, this.#timeout / 2));
+    const request = { ...wish, id: this.#id, sequence: String(this.#sequence), ttl: duration(this.#ttl), wait };
+    let answer: EnsureResponse | CallError | undefined;
+    void (async () => {
+      try {
+        // After a blackout its old reservation is in the way, and nothing flows on that.
+        if (overdue) await this.#client.call("Release", release, this.#timeout);
+        answer = await this.#client.call<EnsureResponse>("Ensure", request, this.#timeout);
+      } catch (error) {
+        answer = error instanceof CallError ? error : new CallError("invalid_argument", "INVALID_REQUEST", String(error));
+      }
+      this.#wake();
+    })();
+    await this.#sleep(this.#until, () => answer !== undefined);
+    return now() < this.#until && !this.#interrupted() ? answer : undefined;
+  }
+
+  #releaseRequest(): ReleaseRequest {
+    return { id: this.#id, sequence: String(this.#sequence), tenant: this.#tenant };
+  }
+
+  async #release(): Promise<void> {
+    for (const end = now() + this.#patience; this.#ours && now() < end; await delay(this.#timeout / 8)) {
+      try {
+        await this.#client.call("Release", this.#releaseRequest(), this.#timeout);
+        return;
+      } catch (error) {
+        if (!(error instanceof CallError && error.transient)) return;
+      }
+    }
+  }
+
+  #interrupted(): boolean {
+    return this.#closed || this.#latest !== undefined;
+  }
+
+  async #sleep(end: number, done = (): boolean => false): Promise<void> {
+    while (now() < end && !this.#interrupted() && !done()) {
+      let timer: NodeJS.Timeout | undefined;
+      await new Promise<void>((resolve) => {
+        this.#wake = resolve;
+        if (end < Infinity) timer = setTimeout(resolve, Math.min(end - now(), WAKE_CHECK_MS));
+      });
+      clearTimeout(timer);
+    }
+  }
+}
