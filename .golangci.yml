@@ -8,6 +8,7 @@ linters:
     - durationcheck
     - errname
     - errorlint
+    - forbidigo
     - gocritic
     - intrange
     - makezero
@@ -30,6 +31,11 @@ linters:
         - fmt.Fprint
         - fmt.Fprintf
         - fmt.Fprintln
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: ^(status\.(Error|Errorf|New|Newf)|connect\.NewError)$
+          msg: make the error with one of api/reason's reasons
     nolintlint:
       require-explanation: true
       require-specific: true
@@ -54,6 +60,11 @@ linters:
   exclusions:
     generated: lax
     rules:
+      # Only what a server answers needs a reason. Rx answers in Diameter's codes.
+      - linters: [forbidigo]
+        path-except: ^(api|internal/serve)/
+      - linters: [forbidigo]
+        path: _test\.go$|^api/reason/|^internal/serve/(rx/|message/refusal\.go)
       # Files that were written are synced or closed with a check before the deferred call runs.
       - linters: [errcheck]
         source: '^\s*defer .*\.Close\(\)'

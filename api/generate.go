@@ -4,3 +4,4 @@ package api
 
 //go:generate go tool -modfile=../tools/go.mod buf lint ../proto
 //go:generate go tool -modfile=../tools/go.mod buf generate ../proto --template ../proto/buf.gen.yaml
+//go:generate go tool -modfile=../tools/go.mod buf generate ../proto --template ../proto/buf.gen.openapi.yaml --output ../proto

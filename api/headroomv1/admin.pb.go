@@ -1761,7 +1761,8 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"GetOutages\x12\x1e.headroom.v1.GetOutagesRequest\x1a\x1f.headroom.v1.GetOutagesResponse\x12V\n" +
 	"\rChangeOutages\x12!.headroom.v1.ChangeOutagesRequest\x1a\".headroom.v1.ChangeOutagesResponse\x12_\n" +
-	"\x10RenewCertificate\x12$.headroom.v1.RenewCertificateRequest\x1a%.headroom.v1.RenewCertificateResponseB\x19Z\x17headroom/api/headroomv1b\x06proto3"
+	"\x10RenewCertificate\x12$.headroom.v1.RenewCertificateRequest\x1a%.headroom.v1.RenewCertificateResponseB+\n" +
+	"\x0eio.headroom.v1P\x01Z\x17headroom/api/headroomv1b\x06proto3"
 
 var (
 	file_headroom_v1_admin_proto_rawDescOnce sync.Once

@@ -3610,7 +3610,8 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\n" +
 	"ListEvents\x12\x1e.headroom.v1.ListEventsRequest\x1a\x1f.headroom.v1.ListEventsResponse\x12P\n" +
 	"\vWatchEvents\x12\x1e.headroom.v1.ListEventsRequest\x1a\x1f.headroom.v1.ListEventsResponse0\x01\x12Y\n" +
-	"\x0eListRejections\x12\".headroom.v1.ListRejectionsRequest\x1a#.headroom.v1.ListRejectionsResponseB\x19Z\x17headroom/api/headroomv1b\x06proto3"
+	"\x0eListRejections\x12\".headroom.v1.ListRejectionsRequest\x1a#.headroom.v1.ListRejectionsResponseB+\n" +
+	"\x0eio.headroom.v1P\x01Z\x17headroom/api/headroomv1b\x06proto3"
 
 var (
 	file_headroom_v1_admission_proto_rawDescOnce sync.Once

@@ -718,7 +718,8 @@ const file_headroom_v1_directory_proto_rawDesc = "" +
 	"\x10DirectoryService\x12S\n" +
 	"\fGetDirectory\x12 .headroom.v1.GetDirectoryRequest\x1a!.headroom.v1.GetDirectoryResponse\x12J\n" +
 	"\tGetLosses\x12\x1d.headroom.v1.GetLossesRequest\x1a\x1e.headroom.v1.GetLossesResponse\x12D\n" +
-	"\aGetLead\x12\x1b.headroom.v1.GetLeadRequest\x1a\x1c.headroom.v1.GetLeadResponseB\x19Z\x17headroom/api/headroomv1b\x06proto3"
+	"\aGetLead\x12\x1b.headroom.v1.GetLeadRequest\x1a\x1c.headroom.v1.GetLeadResponseB+\n" +
+	"\x0eio.headroom.v1P\x01Z\x17headroom/api/headroomv1b\x06proto3"
 
 var (
 	file_headroom_v1_directory_proto_rawDescOnce sync.Once

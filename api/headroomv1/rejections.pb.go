@@ -366,7 +366,8 @@ const file_headroom_v1_rejections_proto_rawDesc = "" +
 	"full_class\x18\r \x01(\tR\tfullClass\x12\x1a\n" +
 	"\badvisory\x18\x0e \x01(\bR\badvisory2d\n" +
 	"\x10RejectionService\x12P\n" +
-	"\vListRefused\x12\x1f.headroom.v1.ListRefusedRequest\x1a .headroom.v1.ListRefusedResponseB\x19Z\x17headroom/api/headroomv1b\x06proto3"
+	"\vListRefused\x12\x1f.headroom.v1.ListRefusedRequest\x1a .headroom.v1.ListRefusedResponseB+\n" +
+	"\x0eio.headroom.v1P\x01Z\x17headroom/api/headroomv1b\x06proto3"
 
 var (
 	file_headroom_v1_rejections_proto_rawDescOnce sync.Once

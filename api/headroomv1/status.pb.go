@@ -3191,7 +3191,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"GetCluster\x12\x1e.headroom.v1.GetClusterRequest\x1a\x1f.headroom.v1.GetClusterResponse\x12D\n" +
 	"\aGetLink\x12\x1b.headroom.v1.GetLinkRequest\x1a\x1c.headroom.v1.GetLinkResponse\x12D\n" +
 	"\aGetEdge\x12\x1b.headroom.v1.GetEdgeRequest\x1a\x1c.headroom.v1.GetEdgeResponse\x12S\n" +
-	"\fReportExport\x12 .headroom.v1.ReportExportRequest\x1a!.headroom.v1.ReportExportResponseB\x19Z\x17headroom/api/headroomv1b\x06proto3"
+	"\fReportExport\x12 .headroom.v1.ReportExportRequest\x1a!.headroom.v1.ReportExportResponseB+\n" +
+	"\x0eio.headroom.v1P\x01Z\x17headroom/api/headroomv1b\x06proto3"
 
 var (
 	file_headroom_v1_status_proto_rawDescOnce sync.Once

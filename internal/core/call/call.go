@@ -223,6 +223,7 @@ type Answer struct {
 	Stale       bool     // With OK, a Modify named an earlier revision, and found terms that it asks for.
 	InDoubt     bool     // With Rejected, a break may have lost an earlier attempt of this Reserve.
 	Advisory    bool     // With Rejected, the topology does not enforce it.
+	Overdue     bool     // With Unavailable, the reservation keeps its room past its expiry.
 	Progress    Progress // With Rejected, an Ensure has got so far.
 	Link        string
 	Class       string // If a class's limit on Link refused the request, this names the class.

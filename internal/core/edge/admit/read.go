@@ -15,7 +15,7 @@ import (
 var (
 	notFound   = call.Answer{Outcome: call.NotFound, Cause: "no live reservation has this id"}
 	untimed    = call.Answer{Outcome: call.Unavailable, Cause: "the edge cannot know yet: it is waiting for a peer to confirm its clock"}
-	maybeOver  = call.Answer{Outcome: call.Unavailable, Cause: "the edge cannot know yet: its wall clock has passed the expiry, but its stopwatch has not run out the ttl; Release ends it now"}
+	maybeOver  = call.Answer{Outcome: call.Unavailable, Overdue: true, Cause: "the edge cannot know yet: its wall clock has passed the expiry, but its stopwatch has not run out the ttl; Release ends it now"}
 	planBehind = call.Answer{Outcome: call.Unavailable, Cause: "the edge cannot know yet: it is waiting for the cluster's current plan"}
 	maybeLost  = call.Answer{Outcome: call.MaybeLost, Cause: "this edge could not prove that its log is complete, and the id may have been lost; its bandwidth stays held until it would have expired"}
 	tooOld     = call.Answer{Outcome: call.OutOfRange, Cause: "the edge no longer keeps the events after this cursor; List gives a cursor to start again from"}
