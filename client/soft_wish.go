@@ -61,7 +61,9 @@ func (s *SoftSession) keep(terms *v1.EnsureRequest) (err error) {
 	return cmp.Or(err, errSoftTimeout)
 }
 
-func (s *SoftSession) lasts(w *softWish) bool { return stopwatch.Now().Before(w.until) && !s.interrupted() }
+func (s *SoftSession) lasts(w *softWish) bool {
+	return stopwatch.Now().Before(w.until) && !s.interrupted()
+}
 
 func (s *SoftSession) pause(w *softWish, err error) time.Duration {
 	const longestOnAdvice, afterRejection = 10 * time.Second, 20 * time.Millisecond

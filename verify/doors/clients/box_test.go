@@ -82,7 +82,8 @@ func startBox(t *testing.T, l language, s settings) *box {
 			var r report
 			if lines.Decode(&r) != nil {
 				break
-			} else if r.Answer != nil {
+			}
+			if r.Answer != nil {
 				b.answers <- r
 			} else {
 				b.note(r)
