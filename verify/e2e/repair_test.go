@@ -9,6 +9,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -150,5 +151,12 @@ func TestCommandsGoPastAnEdgeThatIsCutOff(t *testing.T) {
 	})
 	if said := succeeds(t, "status", "--dir", dir); strings.Contains(said, "is cut off") {
 		t.Errorf("with no edge named, status says:\n%s", said)
+	}
+}
+
+func runPython(t *testing.T, args ...string) {
+	t.Helper()
+	if said, err := exec.CommandContext(t.Context(), needProgram(t, "python3"), args...).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, said)
 	}
 }

@@ -137,7 +137,7 @@ func TestEveryErrorHasAReason(t *testing.T) {
 			t.Errorf("gRPC's own client read the details %v", details)
 		}
 		get := func(id string) *v1.Operation {
-			return &v1.Operation{Operation: &v1.Operation_Get{Get: &v1.GetRequest{Id: id}}}
+			return &v1.Operation{Call: &v1.Operation_Get{Get: &v1.GetRequest{Id: id}}}
 		}
 		batch, err := edge.Admission.Batch(t.Context(), &v1.BatchRequest{Atomic: true, Operations: []*v1.Operation{get("a"), get("b")}})
 		rig.Check(t, err)
