@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs every Go test.
+# Runs every test. Those of the Python and TypeScript clients are in verify/doors/clients, and need flit and npm.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 

@@ -26,7 +26,7 @@ class RejectedError(Exception):
     """The edge has no room for a wish."""
 
     def __init__(self, rejection: Rejection) -> None:
-        super().__init__(f"{rejection['reason']} on {rejection['link']!r}")
+        super().__init__(f"{rejection['reason']} on {rejection.get('link', '')!r}")
         self.rejection, self.reason = rejection, rejection["reason"]
 
     @property
@@ -115,7 +115,10 @@ class Session:
             error = None
             while wish is not None and not self._interrupted():
                 self._report(Status(error=error, trying=True))
-                error = self._keep(wish)
+                try:
+                    error = self._keep(wish)
+                except Exception as fault:  # The thread must live to stop the stream.
+                    error = CallError("internal", "INTERNAL", f"the edge's answer cannot be read: {fault!r}")
                 if error and (self._status.playing is not None or self._played is wish or error.reason in _OVER):
                     self._played = None
                 wish = self._played if error else None

@@ -119,7 +119,7 @@ export class Session {
       this.#latest = undefined;
       while (wish && !this.#interrupted()) {
         this.#report({ error, trying: true });
-        error = await this.#keep(wish);
+        error = await this.#keep(wish).catch((fault) => new CallError("internal", "INTERNAL", `the edge's answer cannot be read: ${fault}`));
         if (error && (this.#status.playing || this.#played === wish || OVER.includes(error.reason))) this.#played = undefined;
         wish = error && this.#played;
       }

@@ -86,6 +86,9 @@ func answerError(a *call.Answer) error {
 }
 
 func whyFailed(a *call.Answer) reason.Reason {
+	if a.Overdue {
+		return reason.Overdue
+	}
 	return failures[a.Outcome]
 }
 

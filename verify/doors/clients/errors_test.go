@@ -106,7 +106,7 @@ func TestEveryErrorHasAReason(t *testing.T) {
 			{admission + "Get", plain, `{}`, []string{"Headroom-Edge", "east"}, reason.UnknownEdge},
 			{admission + "Get", plain, `{}`, []string{"Headroom-Subscriber", "10.9.0.7"}, reason.UnknownSubscriber},
 			{admission + "List", plain, `{"owner":`, nil, reason.InvalidRequest},
-			{"/alerts", plain, `{`, nil, reason.InvalidRequest},
+			{"/alerts", plain, `{`, nil, reason.NeedsAdminToken},
 		},
 	}
 	byVersion := map[bool][]failure{

@@ -34,13 +34,14 @@ var languages = []language{
 			cp "$ROOT/verify/doors/clients/testdata/box.py" .`)
 	})},
 	{"typescript", []string{"node", "npm"}, sync.OnceValues(func() ([]string, error) {
-		// The box is compiled against the package's own declarations.
+		// The box and the manual's program are compiled against the package's own declarations.
 		return []string{"node", installed("typescript/box.js")}, script("typescript", `
 			(cd source && npm ci --prefer-offline --no-audit && npm pack)
 			echo '{"type": "module"}' >package.json
 			npm install --offline --no-audit ./source/*.tgz
-			cp "$ROOT/verify/doors/clients/testdata/box.ts" "$ROOT/examples/box.mts" .
-			source/node_modules/.bin/tsc --strict --module nodenext --target es2022 --typeRoots source/node_modules/@types --types node box.ts box.mts`)
+			cp "$ROOT/verify/doors/clients/testdata/box.ts" .
+			sed -n '/^.\{3\}typescript$/,/^.\{3\}$/p' "$ROOT/docs/clients.md" | sed '1d;$d' >recipe.ts
+			source/node_modules/.bin/tsc --strict --module nodenext --target es2022 --typeRoots source/node_modules/@types --types node box.ts recipe.ts`)
 	})},
 }
 

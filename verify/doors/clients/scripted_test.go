@@ -108,6 +108,7 @@ func TestASessionStopsAtOnceWhenItsIDHasOtherTerms(t *testing.T) {
 		for renewal, why := range map[any]string{
 			shows("standing", 500, 1, "60s"): "REASON_REJECTED_BEFORE", shows("admitted", 500, 1, "60s"): "NOT_HELD", `{"outdated":true,"sequence":"9999999999999"}`: "OUTDATED",
 			reason.IDInUse: "ID_IN_USE", reason.IDEnded: "ID_ENDED", reason.MaybeLost: "MAYBE_LOST",
+			`{"admitted":{"path":"iptv","group":"news","kbps":8000}}`: "NOT_HELD|stopped INTERNAL", // It makes no sense.
 		} {
 			e, b := runScript(t, l, shows("admitted", 8000, 0, "3s"), renewal)
 			b.expect("news@8000", "stopped "+why)

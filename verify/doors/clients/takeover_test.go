@@ -1,0 +1,31 @@
+package clients
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"headroom/internal/lab/workload"
+)
+
+func TestASessionFollowsATakeover(t *testing.T) {
+	paired := strings.Replace(network, "{id: north,", "{id: north, standby: {id: north-b},", 1)
+	for _, fault := range []workload.Action{workload.Kill, workload.Pause} {
+		t.Run(string(fault), func(t *testing.T) {
+			inEachScene(t, paired, func(s *scene) {
+				s.settings.Addresses = []string{s.Edges()[0].StandbyAPI, s.API("north")} // The first does not lead.
+				s.settings.TTLMs = 2 * ttl.Milliseconds()
+				b := s.watching()
+				b.expectNothing(3 * time.Second)
+				s.Do(fault, "north")
+				b.expectNothing(2 * ttl)
+				s.holds("news@8000")
+				b.tune("sport", 8000)
+				b.expect("trying", "sport@8000")
+				b.call("off", "{}")
+				s.holds("nothing")
+				s.Do(workload.Restart, "north")
+			})
+		})
+	}
+}
