@@ -40,7 +40,7 @@ var languages = []language{
 			echo '{"type": "module"}' >package.json
 			npm install --offline --no-audit ./source/*.tgz
 			cp "$ROOT/verify/doors/clients/testdata/box.ts" .
-			sed -n '/^.\{3\}typescript$/,/^.\{3\}$/p' "$ROOT/docs/clients.md" | sed '1d;$d' >recipe.ts
+			echo "$RECIPE" >recipe.ts
 			source/node_modules/.bin/tsc --strict --module nodenext --target es2022 --typeRoots source/node_modules/@types --types node box.ts recipe.ts`)
 	})},
 }
@@ -49,12 +49,13 @@ func installed(name string) string { return filepath.Join(filepath.Dir(rig.Binar
 
 func script(name, text string) error {
 	root, err := filepath.Abs("../../..")
-	if err = errors.Join(err, os.MkdirAll(installed(name+"/source"), 0o700)); err != nil {
+	program, unread := recipe(name)
+	if err = errors.Join(err, unread, os.MkdirAll(installed(name+"/source"), 0o700)); err != nil {
 		return err
 	}
 	text = `tar -cC "$ROOT/clients/$0" --exclude node_modules --exclude dist . | tar -xC source` + text + "\nrm -r source"
 	cmd := exec.Command("bash", "-euc", text, name)
-	cmd.Dir, cmd.Env = installed(name), append(os.Environ(), "ROOT="+root)
+	cmd.Dir, cmd.Env = installed(name), append(os.Environ(), "ROOT="+root, "RECIPE="+program)
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return fmt.Errorf("installing the %s client: %w\n%s", name, err, out)
 	}
