@@ -170,7 +170,7 @@ func (e *Estimator) Rejected(now unit.Mono, r Request, own, worst Fit, retryAfte
 		e.late, e.lateAt, e.news = waited, now, true
 	}
 	due := now.Add(retryAfter)
-	if e.holds.add(hold{r, due, due.Add(e.grace(r.Rate)), own == NoRoom}) && own != Fits {
+	if e.holds.add(hold{Request: r, due: due, until: due.Add(e.grace(r.Rate)), plea: own == NoRoom}) && own != Fits {
 		e.news = e.news || !e.asking || len(e.holds.list) <= pipelined
 	}
 }

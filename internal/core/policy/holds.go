@@ -11,6 +11,9 @@ type hold struct {
 	Request
 	due, until unit.Mono
 	plea       bool // the caller was told that the link is full
+	// For a request that starts low, its admit takes so much of the hold, and leaves the rest for its raise.
+	low   unit.Kbps
+	raise bool // its caller has been admitted, so a first try may use its slack
 }
 
 // holds are the retries that an edge expects on one link.
@@ -43,7 +46,12 @@ func (h *holds) claim(now unit.Mono, r Request) bool {
 	if i < 0 {
 		return false
 	}
-	h.total -= h.list[i].room()
+	x := &h.list[i]
+	if h.total -= x.room(); x.low > 0 {
+		x.Rate, x.low = x.Rate-x.low, 0
+		h.total += x.room()
+		return true
+	}
 	h.list, h.spurned = slices.Delete(h.list, i, i+1), false
 	return true
 }
@@ -51,7 +59,7 @@ func (h *holds) claim(now unit.Mono, r Request) bool {
 // dueBy sums the holds whose retries are due by the given time, leaving out any that slack does not cover.
 func (h *holds) dueBy(at unit.Mono, slack unit.Kbps) (sum unit.Kbps) {
 	for _, x := range h.list {
-		if x.due <= at && sum+x.room() <= slack {
+		if !x.raise && x.due <= at && sum+x.room() <= slack {
 			sum += x.room()
 		}
 	}
@@ -85,7 +93,7 @@ func (h *holds) expire(now unit.Mono) (unclaimed unit.Kbps, next unit.Mono) {
 			next, kept = min(next, x.until), append(kept, x)
 			continue
 		}
-		h.total, h.spurned = h.total-x.room(), true
+		h.total, h.spurned = h.total-x.room(), h.spurned || !x.raise
 		if !x.plea {
 			unclaimed += x.room()
 		}

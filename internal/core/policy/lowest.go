@@ -20,6 +20,15 @@ func (e *Estimator) MayStartAt(rate unit.Kbps) {
 	e.lowest = Lowest{min(e.lowest.Count, math.MaxUint8-1) + 1, max(e.lowest.Rate, rate)}
 }
 
+// StartsLow notes a request that lacked slack on some link, and is about to be admitted at a lower rate. The rest is fetched for
+// its raise. The three steps count as one request, or they would pass for a clump.
+func (e *Estimator) StartsLow(now unit.Mono, r Request, low unit.Kbps, own Fit) {
+	e.noteRejected(now, r)
+	due := now.Add(e.RetryAfter())
+	e.holds.add(hold{Request: r, due: due, until: due, low: low, raise: true})
+	e.news = e.news || own != Fits && (!e.asking || len(e.holds.list) <= pipelined)
+}
+
 // lowStarts is what a steward has learnt of those from all of a link's edges.
 type lowStarts struct {
 	requests, low float64 // recent ones

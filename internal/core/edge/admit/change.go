@@ -98,8 +98,8 @@ func (d *Desk) create(r *call.Request, k book.Key, first book.Entry, state book.
 		return &tooLate
 	}
 	d.endHint(k, choices)
-	if d.startsLow(r, choices) {
-		quota.MayStartAt(choices[0].Route.Shares, choices[len(choices)-1].Rate)
+	if r.Op == call.Ensure && len(choices) > 1 {
+		d.noteLowOptions(choices)
 	}
 	d.replaced = charge.Holding{}
 	c, refusal := d.choose(k, choices, &d.replaced, book.Entry{}, patient)

@@ -26,6 +26,8 @@ type choice struct {
 	gives fields // Its option has these. The rest are the reservation's.
 	stays bool   // It is stranded, and is extended where it lies so that it outlives those that give way for it.
 
+	raisable bool // It is a new id's, and a repeat of its Ensure can raise it to the first choice.
+
 	// These say how it was weighed.
 	refusal       *call.Answer // Set if something other than quota bars it.
 	overAllowance bool         // That is a long allowance, and it has all of its quota.
@@ -108,6 +110,7 @@ func putStrandedLast(choices []choice) {
 }
 
 func (d *Desk) fillChoice(c *choice, r *call.Request, o *call.Option, given *defaults, mayStay bool) (refusal *call.Answer) {
+	c.raisable = false
 	c.Entry, c.Holding, c.SentHome, c.stays = given.entry, charge.Holding{Route: given.route, Rate: given.entry.Rate}, false, false
 	if o.Rate != 0 {
 		c.Rate = o.Rate
@@ -178,7 +181,9 @@ func (d *Desk) choose(k book.Key, choices []choice, was *charge.Holding, old boo
 			return nil, d.rejectChoice(asker, c)
 		case c.refusal != nil:
 		case c.Verdict == policy.Fits:
-			if coming != nil {
+			if coming != nil && c.raisable && coming.raisable && d.Trial() == nil {
+				coming.StartLow(d.Clock.Mono(), asker, &c.Weighing, d.Quota.Touch)
+			} else if coming != nil {
 				coming.Miss(d.Clock.Mono(), asker, d.Quota.Touch)
 			}
 			return c, nil

@@ -30,6 +30,9 @@ func (t *trial) startClients() {
 	if t.uses(boxes) {
 		t.startBoxes()
 	}
+	if drawsHints(t.Seed) {
+		t.startHints()
+	}
 	t.every(t.millis(8, 15, 25, 50), &t.quiet, func() {
 		m := t.half(pick(r, t.hot, t.hot, t.anyEdge()))
 		if t.chance(0.3) {

@@ -107,9 +107,9 @@ func (t *trial) adorn(edge unit.NodeID, r *request) {
 	if t.uses(events|longNames|tenants) && r.Op == call.Reserve {
 		r.Owner = t.drawOwner()
 	}
-	r.Wait = t.Plan().Wait // The API gives this to a request that states none.
+	r.Wait, r.Selective = t.Plan().Wait, t.Plan().Wait > 0 // The API gives this to a request that states none.
 	if t.uses(waits) && t.chance(0.5) {
-		r.Wait = t.between(time.Millisecond, 2*time.Second)
+		r.Wait, r.Selective = t.between(time.Millisecond, 2*time.Second), false
 	}
 	if t.uses(options) && t.chance(0.5) {
 		for range 1 + t.rand.IntN(3) {

@@ -10,7 +10,7 @@ import (
 )
 
 var (
-	opNames      = [...]string{"?", "reserve", "release", "extend", "modify", "get", "list", "list events", "atomic", "ensure"}
+	opNames      = [...]string{"?", "reserve", "release", "extend", "modify", "get", "list", "list events", "atomic", "ensure", "hint"}
 	outcomeNames = [...]string{
 		"?", "ok", "rejected", "invalid", "exists", "ended", "frozen", "not found", "maybe lost", "unavailable", "overloaded", "out of range", "outdated", "denied", "aborted",
 		"unsupported", "overtaken",

@@ -130,13 +130,16 @@ func (e effects) ReadWindow(log disk.LogID, window disk.Window) {
 	})
 }
 
+// HintTicket is for every hint, since each is answered within its step. That answer promises nothing, so no trap holds it.
+const HintTicket call.Ticket = 1 << 63
+
 // Answer is held by a trap only behind a change to the boot mark. Otherwise an answer that a
 // client may have had binds the node at least as much as one that it did not.
 func (e effects) Answer(t call.Ticket, a *call.Answer) {
 	if e.forbidden {
 		breakRest("an answer")
 	}
-	if e.sprung() && e.trap.holdsMark {
+	if e.sprung() && e.trap.holdsMark && t != HintTicket {
 		kept := *a
 		kept.Reservation.Links = slices.Clone(a.Reservation.Links)
 		e.held = append(e.held, func() { e.Answer(t, &kept) })
