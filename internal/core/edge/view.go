@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"headroom/internal/core/call"
-	"headroom/internal/core/edge/quota"
+	"headroom/internal/core/edge/admit"
 	"headroom/internal/core/edge/start"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/view"
@@ -23,7 +23,7 @@ func (r *Runner) undecided(request *call.Request) *call.Answer {
 		return &superseded
 	}
 	if request.Op == call.Reserve {
-		return &call.Answer{Outcome: call.Rejected, Reason: call.CatchingUp, RetryAfter: quota.RetrySoon}
+		return admit.RejectUnread(r.plan, r.self, request)
 	}
 	return &call.Answer{Outcome: call.Unavailable, Cause: "the edge cannot know yet: it is waiting for " + r.progress().Waiting}
 }

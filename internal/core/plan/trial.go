@@ -1,6 +1,10 @@
 package plan
 
-import "slices"
+import (
+	"slices"
+
+	"headroom/internal/core/unit"
+)
 
 // Trial says where the topology has enforce: false, so that rejections are only advice. No decision rests on it.
 // It is for learning whether the model is right before any customer is refused, and is off unless asked for,
@@ -23,4 +27,9 @@ func (t Trial) Names(edge string) bool {
 // Covers reports whether an edge's rejections in a class are only advice. The class must be as CountsAs gives it.
 func (t Trial) Covers(edge, class string) bool {
 	return t.Everywhere || t.Names(edge) || slices.Contains(t.Classes, class)
+}
+
+// Advises is Covers for a class as a request names it.
+func (p *Plan) Advises(edge unit.NodeID, class string) bool {
+	return !p.Trial.IsZero() && p.Trial.Covers(p.Nodes[edge].Name, p.CountsAs(class))
 }

@@ -85,24 +85,39 @@ func (d *Desk) overLimit(c *choice, was *charge.Holding) *call.Answer {
 func (d *Desk) withSubject(r *call.Request, refusal *call.Answer) *call.Answer {
 	d.reply = *refusal
 	asked := &d.reply.Reservation
-	*asked = call.Reservation{ID: r.ID, Tenant: r.Tenant, Owner: r.Owner, Class: cmp.Or(r.Class, d.Router.Plan.CountsAs("")), Path: r.Path, Rate: r.Rate}
-	links := r.Links
-	if len(r.Options) > 0 {
-		best := &r.Options[0]
-		if asked.Rate = cmp.Or(best.Rate, r.Rate); namesRoute(*best) {
-			asked.Path, links = best.Path, best.Links
-		}
-	}
+	var links []string
+	*asked, links = subjectOf(d.Router.Plan, r)
 	if !r.Op.Creates() {
 		d.addLiveTerms(asked, r, len(links) == 0 && asked.Path == "")
 	}
-	if p := d.Router.Plan; d.reply.Outcome == call.Rejected {
-		d.reply.Advisory = p.Trial.Covers(p.Nodes[d.Router.Self].Name, p.CountsAs(asked.Class))
+	if d.reply.Outcome == call.Rejected {
+		d.reply.Advisory = d.Router.Plan.Advises(d.Router.Self, asked.Class)
 		if len(links) > 0 {
 			asked.Links = d.ownNames(links)
 		}
 	}
 	return &d.reply
+}
+
+// subjectOf returns what a request asks for in its best option. The links are the request's own.
+func subjectOf(p *plan.Plan, r *call.Request) (asked call.Reservation, links []string) {
+	asked = call.Reservation{ID: r.ID, Tenant: r.Tenant, Owner: r.Owner, Class: cmp.Or(r.Class, p.CountsAs("")), Path: r.Path, Rate: r.Rate}
+	if links = r.Links; len(r.Options) > 0 {
+		best := &r.Options[0]
+		if asked.Rate = cmp.Or(best.Rate, r.Rate); namesRoute(*best) {
+			asked.Path, links = best.Path, best.Links
+		}
+	}
+	return asked, links
+}
+
+// RejectUnread answers a Reserve at an edge that has yet to take up its log, and so has no desk.
+func RejectUnread(p *plan.Plan, self unit.NodeID, r *call.Request) *call.Answer {
+	a := &call.Answer{Outcome: call.Rejected, Reason: call.CatchingUp, RetryAfter: quota.RetrySoon, Advisory: p.Advises(self, r.Class)}
+	if Malformed(r) == nil {
+		a.Reservation, _ = subjectOf(p, r)
+	}
+	return a
 }
 
 // addLiveTerms fills in what a request about a live reservation leaves as it is.
