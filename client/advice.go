@@ -120,7 +120,8 @@ func (s *Session) takeExcused(sent time.Time, shown *v1.Reservation, err error) 
 		x.until = time.Time{}
 	}
 	r.failure, r.refused = err, true
-	if pause = min(s.advicePause(), max(n.setExpiry(s)/2, shortestPause)); soon && adviceIn(err) == nil {
+	pause = min(s.advicePause(), max(n.setExpiry(s)/2, shortestPause))
+	if advice := adviceIn(err); soon && (advice == nil || advice.Reason == v1.Reason_REASON_QUOTA_ON_ITS_WAY) { // Quota that was fetched for it does not wait long.
 		pause = min(pause, wait)
 	}
 	return pause, true

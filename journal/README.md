@@ -203,6 +203,8 @@ An entry that is **superseded** describes a design that is gone. One that is **p
 - [Memory and disk of `check`, `init` and `list`](command-memory.md)
 - [The commands at 10,000 edges and 1.5 million reservations](commands-at-scale.md)
 - [Routes from an inventory, and rehearsing a change](inventories.md)
+- [A trial mode](a-trial-mode.md)
+- [Refused ids, for the planner](refused-ids.md)
 - [The cluster knows its outages](outages.md)
 - [Room for a silent edge's detour](a-silent-edges-detour.md)
 - [Outlooks: turns after a cut, and room ahead of a planned one](outlooks.md)

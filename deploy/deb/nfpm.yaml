@@ -21,6 +21,7 @@ contents:
   - {src: deploy/headroom-gateway.service, dst: /usr/lib/systemd/system/headroom-gateway.service}
   - {src: deploy/deb/sysusers.conf, dst: /usr/lib/sysusers.d/headroom.conf}
   - {src: deploy/alerts.yml, dst: /usr/share/headroom/alerts.yml}
+  - {src: deploy/grafana.json, dst: /usr/share/headroom/grafana.json}
   - {src: deploy/inhibit.yml, dst: /usr/share/headroom/inhibit.yml}
   - {src: manual, dst: /usr/share/doc/headroom, type: tree}
   - {src: manual/LICENSE, dst: /usr/share/doc/headroom/copyright}

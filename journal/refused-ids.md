@@ -1,0 +1,27 @@
+# Refused ids, for the planner
+
+**The problem.** A planner asks which links to upgrade, and what was refused last Saturday. An edge kept only each owner's last eight rejections, and its counters had no link.
+
+## Where they are kept
+
+| Option | Why not, or why |
+| --- | --- |
+| As events in the edge's log. | A rejected Reserve writes nothing today. A storm would become syncs and copies, and push the events that bill out of the archive. |
+| In a file of their own, unsynced. | It would outlast a restart, but shares the disk with the log's syncs, and needs a format, a size and repair. The export already is that file. |
+| **In a ring in memory, which the export reads.** | Chosen. A restart loses what came since the last read, about 0.1 s of it, and the target is told. |
+
+The export's place in the ring is one more field of an edge's place in the state file. So a NATS stream that forgets is sent rejections again by the same code as events, and an older file opens as it is.
+
+## Once for each id
+
+The ids are hashes in two maps. The older map is dropped whole after ten minutes or when the newer is full, and a retry moves its id to the newer. A fixed set-associative table was smaller, but evicts well below its size, and so repeats ids in an ordinary evening. The ring and both maps take 17 MiB when full.
+
+An edge that holds too little of a link first says that quota is on its way, and only the retry hears that the link is full. The first rejection alone would so hide the very links that the planner looks for. A refusal whose reason passes is therefore held back for a second, and takes the next reason. Dropping it if the retry is admitted would need a look-up on every admit, so it stays, under its own reason.
+
+## Counters
+
+A series for each link, class and reason of each edge could be 400 × 30 × 8 × 8. Summing at the stewards would bound that by the links, but adds to every report, and moves with the leader. Instead a series exists only once it has counted, the reasons that blame no link share one, and an edge names at most 64.
+
+Prometheus's `increase` misses a new series' first value. In the test, 1,000 of 1,200 refusals come before the first scrape. The dashboard's tables add that value back. Showing zero for a series' first minute would have done without that, but only if the scrapes are closer than a minute.
+
+Each query is tested against a real Prometheus. The file has never been loaded into Grafana itself, since no build of it was at hand.
