@@ -104,18 +104,23 @@ func TestAHalfThatRebootsWithPartOfARefillTakesNothingOver(t *testing.T) {
 			c.Ask(pairedEdge, c.request("out", 1, quarterHour), nil)
 			c.Run(tick / 4)
 		}
-		c.loseDisk(c.standby)
+		c.keep()
+		heal := c.Isolate(c.site()) // So home goes on listing the standby.
+		c.Ask(pairedEdge, c.request("out", 1, quarterHour), nil)
+		c.own.KillKeeping(keepNothing) // Only the standby has that frame, so it is refilled.
+		c.Run(100 * tick)
 		c.Auditor = spy{wrote: func(m *world.Machine, log disk.LogID, f disk.Frame) {
 			if m == c.standby && log == rig.EdgeLog && f.Trim && !f.Base {
 				c.Auditor = nil
 				c.standby.Disk.SetHealth(world.Stalled)
 			}
 		}}
-		c.StartOn(c.standby)
+		c.StartOn(c.own)
 		c.within(10*time.Second, "the refill is all but done", func() bool { return c.Auditor == nil })
 		c.standby.Crash(keepNothing)
 		c.standby.Disk.SetHealth(world.Healthy)
 		c.own.PowerOff()
+		heal()
 		c.StartOn(c.standby)
 		c.confirmsNothing(c.standby, 5*time.Second)
 		c.StartOn(c.own)
@@ -264,9 +269,8 @@ func TestALateOrderToGiveUpAHalfIsRefusedOrLapses(t *testing.T) {
 				c.own.Kill()
 				c.Run(3 * time.Second)
 				c.standby.Do(func() {
-					if err := rig.NodeOn(c.standby).GiveUpHalf(shown); (err != nil) != heard {
-						c.fatalf("the order gets %v", err)
-					}
+					refused := rig.NodeOn(c.standby).GiveUpHalf(shown) != nil
+					c.promise(refused == heard, check.NeedlessBreak, fmt.Sprint("the order is refused: ", refused))
 				})
 				c.Run(tick)
 				c.standby.Unplugged = false

@@ -119,6 +119,15 @@ func (c *couple) loseDisk(m *world.Machine) {
 	c.Check.ExcuseOn(m)
 }
 
+func (c *couple) giveUpOtherHalf(m *world.Machine) {
+	shown := c.Check.View(m).Pair.Newest
+	c.Check.GivesUp(m, shown)
+	m.Do(func() {
+		err := c.Node(m.ID).GiveUpHalf(shown)
+		c.promise(err == nil, check.Stuck, fmt.Sprint("the order is refused: ", err))
+	})
+}
+
 func keepNothing(disk.LogID, int) int { return 0 }
 
 func TestAStandbyTakesOverInTurnAndLosesNothing(t *testing.T) {
@@ -276,9 +285,7 @@ func TestAStandbyThatWasLeftBehindWaitsForItsLeaderOrAnOperator(t *testing.T) {
 		c.own.PowerOff()
 		c.standby.Resume()
 		c.confirmsNothing(c.standby, 10*time.Second)
-		shown := c.Check.View(c.standby).Pair.Newest
-		c.Check.GivesUp(c.standby, shown)
-		c.standby.Do(func() { _ = c.Node(c.standby.ID).GiveUpHalf(shown) }) // It would not serve after a refusal.
+		c.giveUpOtherHalf(c.standby)
 		c.kept = c.kept[:2]                                                 // The last is the tail.
 		c.serves(5*time.Second, "the standby serves")
 		c.own.Unplugged = false
