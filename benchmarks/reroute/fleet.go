@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -92,16 +93,17 @@ func (e *edge) stand(ctx context.Context) error {
 	return nil
 }
 
-var adoption = regexp.MustCompile(`time=(\S+) .*adopted a plan`)
+var adoption = regexp.MustCompile(`time=(\S+) .*adopted a plan.* version=(\d+)`)
 
-// readBack finds when the edge took its latest plan, and when it made its last move.
-func (e *edge) readBack(ctx context.Context) error {
+// readBack finds when the edge took the reroute, and when it made its last move.
+func (e *edge) readBack(ctx context.Context, version int) error {
 	text, err := os.ReadFile(e.log)
 	found := adoption.FindAllSubmatch(text, -1)
-	if len(found) == 0 {
+	i := slices.IndexFunc(found, func(line [][]byte) bool { has, _ := strconv.Atoi(string(line[2])); return has >= version })
+	if i < 0 {
 		return errors.Join(err, fmt.Errorf("%s shows no new plan", e.log))
 	}
-	if e.adopted, err = time.Parse(time.RFC3339, string(found[len(found)-1][1])); err != nil {
+	if e.adopted, err = time.Parse(time.RFC3339, string(found[i][1])); err != nil {
 		return err
 	}
 	for e.moves = 0; ; {
@@ -120,6 +122,26 @@ func (e *edge) readBack(ctx context.Context) error {
 	}
 }
 
+var ordered = regexp.MustCompile(`time=(\S+) .*adopted a plan.* version=(\d+) by=admin`)
+
+// lastOrder returns the version that the last command made, and when the first node adopted it.
+func (f *fleet) lastOrder() (at time.Time, version int, _ error) {
+	logs, _ := filepath.Glob(filepath.Join(f.dir, "nodes", "*", "edge.log"))
+	for _, name := range logs {
+		text, err := os.ReadFile(name)
+		if err != nil {
+			return at, 0, err
+		}
+		for _, line := range ordered.FindAllSubmatch(text, -1) {
+			when, _ := time.Parse(time.RFC3339, string(line[1]))
+			if is, _ := strconv.Atoi(string(line[2])); is > version || is == version && when.Before(at) {
+				at, version = when, is
+			}
+		}
+	}
+	return at, version, nil
+}
+
 // run returns how long a command took.
 func (f *fleet) run(ctx context.Context, args ...string) (time.Duration, error) {
 	began := time.Now()
@@ -136,7 +158,11 @@ func (f *fleet) reroute(ctx context.Context, verb string) error {
 		return err
 	}
 	time.Sleep(*settle)
-	if err := each(f.edges, func(e *edge) error { return e.readBack(ctx) }); err != nil {
+	committed, version, err := f.lastOrder()
+	if err != nil {
+		return err
+	}
+	if err := each(f.edges, func(e *edge) error { return e.readBack(ctx, version) }); err != nil {
 		return err
 	}
 	var adopted, moved time.Duration
@@ -147,7 +173,7 @@ func (f *fleet) reroute(ctx context.Context, verb string) error {
 		}
 		adopted, moved, moves = max(adopted, e.adopted.Sub(command)), max(moved, e.moved.Sub(command)), moves+e.moves
 	}
-	fmt.Printf("%s: at every edge in %d ms, %d moved in %d ms, and the command ended in %d ms.\n",
-		verb, adopted.Milliseconds(), moves, moved.Milliseconds(), answered.Milliseconds())
+	fmt.Printf("%s: first adopted in %d ms, at every edge in %d ms, %d moved in %d ms, and the command ended in %d ms.\n",
+		verb, committed.Sub(command).Milliseconds(), adopted.Milliseconds(), moves, moved.Milliseconds(), answered.Milliseconds())
 	return nil
 }

@@ -13,6 +13,8 @@ const (
 	reasonKept = "REASON_KEPT"
 	// Edges learn of each other's promises a moment late, so together they may pass a link's room by this many hundredths.
 	overshoot = 3
+	// Room stays kept for this long after the change, while the reservations move.
+	lingers = 3*time.Second + recovery
 )
 
 // forecast is what was promised past an announced change, on the link that it fills.
@@ -21,7 +23,8 @@ type forecast struct {
 	held level
 }
 
-// checkForecasts wants nothing new admitted past an announced change while the link that it will have is full for then.
+// checkForecasts wants nothing new admitted past an announced change while the link that it will have is full for then,
+// and nothing refused for it otherwise.
 func (j *judge) checkForecasts() {
 	for _, f := range j.Faults {
 		if f.Announced == 0 {
@@ -41,6 +44,11 @@ func (j *judge) checkForecasts() {
 				j.violate(WrongWay, "%v: %d kbps were promised past it, where %d fit, and yet: %v", f, promised, capacity, op)
 				break
 			}
+		}
+	}
+	for _, k := range j.keptAhead {
+		if !j.owes(k) {
+			j.violate(Refused, "%s %s was refused for a planned outage that has room for it: %v", k.op.Edge, k.op.ID, k.op)
 		}
 	}
 }
@@ -79,11 +87,44 @@ func (j *judge) outlasting(f history.Fault) (holds []hold) {
 
 func isModify(op *history.Op) bool { return op.Call == history.Modify }
 
-// owedAhead reports whether a request was told that a link is kept, and would outlast a change for which that link is 95% promised.
-func (j *judge) owedAhead(op *history.Op) bool {
-	return op.Reason == reasonKept && slices.ContainsFunc(j.forecasts, func(f forecast) bool {
-		pending := op.Link == f.Link && f.Announced < op.Done && op.Sent < f.Began+recovery
-		promised := f.held.peak(span{op.Sent - time.Second, op.Done}).kbps + op.Asked.Kbps
-		return pending && max(op.Until, op.Done+op.TTL)+j.Skew > f.Began && promised*100 >= j.Network.Limit(f.Link, op.Tags.Class)*95
+// keptAhead is a refusal that only an announced change can justify, with the terms that it is about.
+type keptAhead struct {
+	op          *history.Op
+	path, class string
+	kbps        history.Kbps
+	until       time.Duration
+}
+
+func askedBy(op *history.Op) keptAhead {
+	return keptAhead{op, op.Asked.Path, op.Tags.Class, op.Asked.Kbps, max(op.Until, op.Done+op.TTL)}
+}
+
+// deferKept leaves a refusal to checkForecasts, if it says that the link of an announced change is kept. An urgent call's renewal is never refused so.
+func (j *judge) deferKept(s story, op *history.Op) (deferred bool) {
+	k := askedBy(op)
+	if last := s.lastShown(op); op.Call == history.Extend && last != nil {
+		k.path, k.class, k.kbps = last.Got.Path, last.Got.Class, last.Got.Kbps
+	}
+	announced := func(f history.Fault) bool { return f.Announced != 0 && f.Link == op.Link }
+	deferred = op.Reason == reasonKept && slices.ContainsFunc(j.Faults, announced) && (op.Call != history.Extend || k.class != history.Urgent)
+	if deferred {
+		j.keptAhead = append(j.keptAhead, k)
+	}
+	return deferred
+}
+
+// owes reports whether some terms would outlast a change for which a link of their path is 95% promised.
+func (j *judge) owes(k keptAhead) bool {
+	return slices.ContainsFunc(j.forecasts, func(f forecast) bool {
+		op := k.op
+		pending := f.Announced < op.Done && op.Sent < f.Began+lingers && slices.Contains(f.Plan.Route(op.Edge, k.path), f.Link)
+		promised := f.held.peak(span{op.Sent - time.Second, op.Done}).kbps + k.kbps
+		return pending && k.until+j.Skew > f.Began && promised*100 >= j.Network.Limit(f.Link, k.class)*95
 	})
+}
+
+// owedAhead reports whether a first Reserve was rightly refused, or given a lesser option, for an announced change.
+func (j *judge) owedAhead(op *history.Op) bool {
+	fellBack := op.Outcome == history.Live && op.Got.Kbps < op.Asked.Kbps
+	return (op.Reason == reasonKept || fellBack) && j.owes(askedBy(op))
 }

@@ -82,6 +82,9 @@ func (j *judge) checkSureAdmits() {
 		if op.Limit == history.OwnerLimit || op.Limit == history.TenantLimit && op.Asked.Group == "" {
 			continue // checkLimits judges it
 		}
+		if j.owedAhead(op) { // The stream may be due to end before the outage.
+			continue
+		}
 		evidence := UrgentAdmits
 		if op.Asked.Group != "" {
 			evidence = Joins

@@ -179,6 +179,7 @@ type Verdict struct {
 
 type judge struct {
 	forecasts []forecast
+	keptAhead []keptAhead
 
 	*history.Record
 	Verdict
@@ -218,6 +219,7 @@ func Judge(r *history.Record, needs ...string) Verdict {
 		j.checkIDs(edge.ID)
 		j.checkIncarnations(edge.ID)
 	}
+	j.checkForecasts()
 	j.checkLinks()
 	j.checkScopes()
 	j.checkLimits()
@@ -240,7 +242,6 @@ func Judge(r *history.Record, needs ...string) Verdict {
 	j.checkWaitsForBackups()
 	j.checkExits()
 	j.checkSureAdmits()
-	j.checkForecasts()
 	j.checkRejects()
 	j.checkLatency()
 	j.checkStalls()
