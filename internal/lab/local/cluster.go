@@ -56,6 +56,7 @@ type Cluster struct {
 	mu        sync.Mutex
 	folder    nodedir.Cluster
 	processes map[unit.NodeID]*process
+	fetching  plan.Version // the highest that a node has been asked for
 }
 
 // Start founds a cluster if the folder is missing or empty, and otherwise resumes the one there.
@@ -146,18 +147,37 @@ func (c *Cluster) signalActivity() {
 
 func (c *Cluster) reported(p *process, r tether.Report) {
 	c.signalActivity()
-	c.mu.Lock()
-	newer := r.Version > c.folder.Plan.Version && !c.partial
-	c.mu.Unlock()
 	if r.Plan != nil {
 		p.tell(func(o *tether.Order) { o.WantPlan = false })
 	}
 	if r.Plan != nil && !r.Plan.Outline {
 		go c.follow(r.Plan)
 	}
-	if newer && r.Plan == nil && p.firstMention(r.Version) {
-		p.tell(func(o *tether.Order) { o.WantPlan = true })
+	if c.lacks(r.Version) && r.Plan == nil && p.firstMention(r.Version) {
+		c.fetchPlan(p, r.Version)
 	}
+}
+
+func (c *Cluster) lacks(v plan.Version) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return v > c.folder.Plan.Version && !c.partial
+}
+
+// fetchPlan asks the first node that names a version at once, and the others only if that brings nothing.
+// A copy from each of hundreds would hold up their requests, and this process's.
+func (c *Cluster) fetchPlan(from *process, v plan.Version) {
+	patience := time.Second
+	c.mu.Lock()
+	if v > c.fetching {
+		c.fetching, patience = v, 0
+	}
+	c.mu.Unlock()
+	time.AfterFunc(patience, func() {
+		if c.lacks(v) {
+			from.tell(func(o *tether.Order) { o.WantPlan = true })
+		}
+	})
 }
 
 func (c *Cluster) exited(p *process) {
