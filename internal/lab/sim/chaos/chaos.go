@@ -117,7 +117,9 @@ func newTrial(seed uint64, trace io.Writer) *trial {
 	if t.pairs && t.focus&(trusted|cabinets) == 0 && t.chance(0.5) {
 		t.focus = couples
 	}
-	t.features = t.drawFeatures()
+	if t.features = t.drawFeatures(); t.pairs && t.chance(0.8) { // An upgrade leaves a pair little time.
+		t.features &^= mixedReleases
+	}
 	if t.drawsOutages(seed) {
 		t.features |= outages
 	}

@@ -32,6 +32,9 @@ func (t *trial) drawTopology(features plan.Features) *topology.Topology {
 	if t.oneEdge() && t.chance(0.7) { // Some edges are then no steward's members, and a reservation outlasts the refounding.
 		edges, net.MaxTTL = 6+r.IntN(3), t.millis(5000, 5000, 10_000)
 	}
+	if t.pairs && t.chance(0.85) { // A takeover needs a home that can do without the leader.
+		edges = max(edges, 4)
+	}
 	t.drawShortTTL(net, features)
 	if t.focus == cabinets {
 		t.lengthenLeases(net)
