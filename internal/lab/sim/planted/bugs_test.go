@@ -32,9 +32,10 @@ type bug struct {
 const (
 	byChaos = ""
 	byTails = "tails" // Chaos catches it, and the hunt keeps to the seeds that lose tails.
+	byPairs = "pairs" // It keeps to those that have standbys.
 )
 
-func (b *bug) hunted() bool { return b.script == byChaos || b.script == byTails }
+func (b *bug) hunted() bool { return b.script == byChaos || b.script == byTails || b.script == byPairs }
 
 // names lists the violations that count as catching the bug, with bars between. Where unbacked quota is so much
 // that it exceeds the link too, the checker gives that graver name. Two leaders may first show as a
@@ -55,7 +56,7 @@ func (b *bug) caughtIn(out []byte) []byte {
 	return regexp.MustCompile(` (` + b.names() + `) at \d.*`).Find(out)
 }
 
-var bugs = slices.Concat(aloneBugs, ensureBugs, hintBugs, outageBugs, shortBugs, escrowBugs, recoveryBugs, witnessBugs, refoundingBugs, memberBugs,
+var bugs = slices.Concat(aloneBugs, pairBugs, ensureBugs, hintBugs, outageBugs, shortBugs, escrowBugs, recoveryBugs, witnessBugs, refoundingBugs, memberBugs,
 	clockBugs, trafficBugs, combinedBugs, firstGuardBugs, copyBugs, trapBugs, tenantBugs, tailBugs, signingBugs)
 
 // withBugs alters the core so that one build holds every bug, each behind its name in the environment.
@@ -99,7 +100,7 @@ func TestEachPlantedBugIsCaughtByName(t *testing.T) {
 			case !b.hunted():
 				cmd = exec.CommandContext(t.Context(), scripts, "-test.run", "^"+b.script+"$", "-test.failfast")
 			default:
-				cmd = exec.CommandContext(t.Context(), hunt, "-want", b.names(), "-seeds", fmt.Sprint(*maxSeeds), fmt.Sprint("-tails=", b.script == byTails))
+				cmd = exec.CommandContext(t.Context(), hunt, "-want", b.names(), "-seeds", fmt.Sprint(*maxSeeds), fmt.Sprint("-tails=", b.script == byTails), fmt.Sprint("-pairs=", b.script == byPairs))
 			}
 			cmd.Env = append(os.Environ(), "PLANTED="+b.name)
 			out, _ := cmd.CombinedOutput() // What it prints shows more than how it exits.

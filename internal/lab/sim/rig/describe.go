@@ -13,7 +13,7 @@ var (
 	opNames      = [...]string{"?", "reserve", "release", "extend", "modify", "get", "list", "list events", "atomic", "ensure", "hint"}
 	outcomeNames = [...]string{
 		"?", "ok", "rejected", "invalid", "exists", "ended", "frozen", "not found", "maybe lost", "unavailable", "overloaded", "out of range", "outdated", "denied", "aborted",
-		"unsupported", "overtaken",
+		"unsupported", "overtaken", "not the leader",
 	}
 	reasonNames = [...]string{"?", "is full", "has quota on its way", "is cut off", "is catching up", "has a suspect clock", "is down", "is kept for others", "is over a limit", "was rejected before"}
 )

@@ -19,11 +19,14 @@ func main() {
 	want := flag.String("want", "", "the violations to stop at, with bars between")
 	seeds := flag.Uint64("seeds", 0, "how many seeds to try")
 	tails := flag.Bool("tails", false, "skip the seeds that do not set out to lose tails")
+	pairs := flag.Bool("pairs", false, "skip the seeds that give no edge a standby")
 	flag.Parse()
 	debug.SetGCPercent(chaos.GCPercent)
 
 	tried, seen := 0, map[check.Name]int{}
-	wanted := func(seed uint64) bool { return !*tails || chaos.LosesTails(seed) }
+	wanted := func(seed uint64) bool {
+		return (!*tails || chaos.LosesTails(seed)) && (!*pairs || chaos.HasPairs(seed))
+	}
 	finish := func(passed bool) {
 		if fmt.Printf("in %d seeds: %v\n", tried, seen); !passed {
 			os.Exit(1)
