@@ -41,7 +41,7 @@ const (
 	Reason_REASON_CLOCK_SUSPECT Reason = 5
 	// An operator has declared the link down, and the route has no protection path that avoids it.
 	Reason_REASON_LINK_DOWN Reason = 6
-	// The link's room is owed to stranded reservations of a more important class.
+	// The link's room is owed to stranded reservations of a more important class, or to what a planned outage will send there.
 	Reason_REASON_KEPT Reason = 7
 	// The owner or the tenant holds as much of the link at this edge as it may.
 	Reason_REASON_OVER_LIMIT Reason = 8

@@ -181,7 +181,7 @@ const (
 	CatchingUp                      // This run has not checked in yet, or an earlier attempt may be live.
 	ClockSuspect                    // This node's clock disagrees with its peers'.
 	LinkDown                        // An operator has declared the link cut.
-	Kept                            // The link's room is owed to stranded reservations of a more important class.
+	Kept                            // The link's room is owed to stranded reservations of a more important class, or to what a planned outage will send there.
 	OverLimit                       // The owner or the tenant holds as much of the link as it may.
 	Reasons                         // One more than the last reason.
 )

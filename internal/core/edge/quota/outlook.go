@@ -3,6 +3,7 @@ package quota
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
@@ -32,6 +33,7 @@ type accountOutlook struct {
 	forecasts []*Forecast
 	changed   bool // Some of them may be worth telling.
 	toldAt    unit.Mono
+	gap       time.Duration // They are looked at no more often.
 }
 
 // Forecast is a share as it will be once the routes have changed at some time.
@@ -87,11 +89,13 @@ func (q *Accounts) TurnAt(s *Share, rank int) unit.Mono {
 func (q *Accounts) SetForecasts(all []*Forecast, counting bool) {
 	q.outlook.counting = counting
 	for _, a := range q.accounts {
-		a.outlook.forecasts = nil
+		a.outlook.forecasts, a.outlook.gap = nil, 0
 	}
 	for _, f := range all {
 		if a := f.Share.account; a != nil {
-			a.outlook.forecasts = append(a.outlook.forecasts, f)
+			o := &a.outlook
+			o.forecasts = append(o.forecasts, f)
+			o.gap = max(o.gap, wire.OutlookGap(max(f.Share.Of.sharers, len(o.forecasts)/4)))
 		}
 	}
 	for _, a := range q.accounts {
@@ -125,10 +129,12 @@ func (q *Accounts) ownSums(f *Forecast) wire.ClassSums {
 func (q *Accounts) RefusalAhead(f *Forecast, more unit.Kbps, class, besideUpTo int) *call.Answer {
 	s := f.Share
 	own := f.own(besideUpTo) - (s.cushionWanted - s.wantedAbove(class)) + more
-	switch {
+	switch cutOff := s.account != nil && s.account.end.Silent(q.clock.Mono()); {
 	case own+f.others.At(besideUpTo) <= f.Capacity:
 		return nil
-	case own <= f.Capacity && s.account != nil && s.account.end.Silent(q.clock.Mono()): // The others may have less by now.
+	case cutOff && q.clock.Now() > f.At: // It would never hear of the forecast's end, and the reroute keeps room for its whole quota.
+		return nil
+	case cutOff && own <= f.Capacity: // The others may have less by now.
 		return s.Rejection(call.CutOff, RetryLater)
 	}
 	return s.Rejection(call.Kept, RetryLater)
@@ -140,11 +146,7 @@ func (q *Accounts) reviewOutlook(now unit.Mono, a *account) unit.Mono {
 	if !o.changed || o.owed && a.urgent {
 		return unit.Never
 	}
-	sharers := 1
-	for _, f := range o.forecasts {
-		sharers = max(sharers, f.Share.Of.sharers)
-	}
-	if due := o.toldAt.Add(wire.OutlookGap(sharers)); now < due {
+	if due := o.toldAt.Add(o.gap); now < due {
 		return due
 	}
 	o.changed, o.toldAt = false, now

@@ -122,6 +122,21 @@ func TestARenewalGivesWayForAPlannedOutageOnlyToItsOwnClassAndThoseBeforeIt(t *t
 	})
 }
 
+func TestACutOffEdgeKeepsRoomOnlyUntilThePlannedStart(t *testing.T) {
+	scriptOn(t, func() *topology.Topology { return hubsWith("lease: 20s", "lease: 2m") }, 1, func(s *stage) {
+		from := s.planEast()
+		s.expectKept(false, west1, s.vod("tv", 950, pastStart))
+		renewal := call.Request{Op: call.Extend, ID: s.expectKept(false, east1, s.vod("tv", 100, from.Sub(s.Time())-time.Second)).ID, TTL: pastStart}
+		s.Isolate([]unit.NodeID{east1})
+		s.Run(30 * time.Second)
+		if a := s.ask(east1, renewal); a.Reason != call.CutOff {
+			s.failf(check.WrongWay, "before the start, a renewal past it gets %+v", a)
+		}
+		s.Run(from.Sub(s.Time()) + time.Second)
+		s.expectKept(false, east1, s.vod("tv", 100, time.Minute))
+	})
+}
+
 // Every edge books what outlasts the start, as fast as it is answered, and all go on asking through the start.
 func TestAPlannedOutageStrandsNothingAndWastesNoRoom(t *testing.T) {
 	t.Parallel()
