@@ -41,6 +41,7 @@ const (
 	Reboot     = "reboot"          // a DiskLoss in which the disk, though doubted, has lost nothing
 	Corrupt    = "corrupt"         // a DiskLoss that may have harmed no record of the edge's own, or one that it can repair
 	KeepLatest = "keep the latest" // a FenceEnded that ends only the fence of each edge's last start
+	Mute       = "mute"            // a Degrade in which a node hears the others, and nobody hears it
 	Slow       = "slow"            // a Degrade that delays what its edges send
 )
 
@@ -49,6 +50,7 @@ type Fault struct {
 	Kind                        FaultKind
 	Label                       string
 	Edges, Machines             []string
+	Half                        string // one node of a pair. Its edge is not among Edges, and so is excused nothing.
 	Start, Began, Ending, Ended time.Duration
 
 	Link, Gateway  string
@@ -58,7 +60,7 @@ type Fault struct {
 }
 
 func (f Fault) String() string {
-	target := cmp.Or(strings.Join(f.Nodes(), "+"), f.Link, f.Gateway, "the network")
+	target := cmp.Or(strings.Join(f.Nodes(), "+"), f.Half, f.Link, f.Gateway, "the network")
 	if len(f.Nodes()) > 3 {
 		target = fmt.Sprint(len(f.Nodes()), " nodes")
 	}

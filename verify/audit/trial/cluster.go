@@ -52,10 +52,12 @@ func (c *cluster) start(ctx context.Context, network history.Network) error {
 		return err
 	}
 	for deadline := time.Now().Add(30 * time.Second); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
-		var ready struct{ Edges []struct{ ID, API string } }
+		var ready struct {
+			Edges []struct{ ID, API, StandbyAPI string }
+		}
 		if text, err := os.ReadFile(filepath.Join(c.dir, "cluster.json")); err == nil && json.Unmarshal(text, &ready) == nil {
 			for _, edge := range ready.Edges {
-				c.access.URLs[edge.ID] = edge.API
+				c.access.URLs[edge.ID], c.access.URLs[history.StandbyOf(edge.ID)] = edge.API, edge.StandbyAPI
 			}
 			return nil
 		}
@@ -112,7 +114,7 @@ func (c *cluster) apply(network history.Network) error {
 	return c.command("apply", c.topology, "--yes")
 }
 
-func (c *cluster) logs(edge string) string { return filepath.Join(c.dir, "nodes", edge, "data", "log") }
+func (c *cluster) logs(edge string) string { return filepath.Join(c.folder(edge), "data", "log") }
 
 // snapshot keeps a paused edge's logs, as a storage snapshot would.
 func (c *cluster) snapshot(edge string) error {

@@ -15,7 +15,9 @@ import (
 	"strings"
 )
 
-func (c *cluster) folder(edge string) string { return filepath.Join(c.dir, "nodes", edge) }
+func (c *cluster) folder(edge string) string {
+	return filepath.Join(c.dir, "nodes", strings.TrimPrefix(edge, oneHalf))
+}
 
 // zeroTail makes the last 4 KiB that a killed edge wrote to its own log read back as zeros, and so the last 4 KiB of its journal's records.
 func (c *cluster) zeroTail(edge string) error {

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -38,6 +39,7 @@ type Trial struct {
 	gateways  bool          // most sessions go through two gateways
 	calls     bool          // the gateways serve Rx, and the network has links for that
 	routed    bool          // the cluster is given an inventory
+	paired    bool          // the edges of pairedEdges have standbys
 	tiered    bool          // the network has a third class, and links for steady sessions
 	// Upgrades says that the cluster begins on the previous release, which BuildPrevious must have put beside the trial's folder.
 	Upgrades bool
@@ -95,6 +97,9 @@ func (t Trial) network() history.Network {
 	}
 	if t.routed {
 		network = traffic.Routed(network, ways...)
+	}
+	if t.paired {
+		network.Pair(pairedEdges...)
 	}
 	if t.tiered {
 		network = traffic.Tiered(network)
@@ -193,6 +198,7 @@ func (s *stage) wait(seconds float64) {
 }
 
 func (s *stage) do(args ...string) func() {
+	args[1] = strings.TrimPrefix(args[1], oneHalf)
 	if args[0] == "restart" && s.cluster.releases != nil {
 		return func() { s.restartOnRelease(args[1]) }
 	}
@@ -200,6 +206,10 @@ func (s *stage) do(args ...string) func() {
 }
 
 func (s *stage) during(kind history.FaultKind, label, target string, harm, meanwhile, repair func()) {
+	if half, alone := strings.CutPrefix(target, oneHalf); alone {
+		s.record(history.Fault{Kind: kind, Label: label, Half: half}, harm, meanwhile, repair)
+		return
+	}
 	s.mu.Lock()
 	machines := s.plan.Machines(target)
 	s.mu.Unlock()

@@ -32,6 +32,6 @@ func (j *judge) checkBacking(link string) {
 // mayBeStale reports whether the leader that answered may have been deposed without knowing it.
 func (j *judge) mayBeStale(seen history.LinkStatus) bool {
 	return slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
-		return (f.Hits(seen.Leader) && !f.EndsFence() || f.Kind == history.Refounded) && f.Overlaps(seen.Sent-recovery, seen.Done)
+		return (f.Hits(seen.Leader) && !f.EndsFence() || f.Half != "" && f.Half == seen.Leader || f.Kind == history.Refounded) && f.Overlaps(seen.Sent-recovery, seen.Done)
 	})
 }

@@ -162,6 +162,8 @@ func (j *judge) checkIns(edge string) (spans []span) {
 		switch {
 		case f.Kind == history.Refounded:
 			spans = append(spans, span{f.Start, j.heardBy(f.Ended, edge)})
+		case j.Network.PairOf(f.Half) == edge:
+			spans = append(spans, span{f.Start, j.heardBy(f.Began+takeoverLimit, edge)})
 		case f.Kills() && f.Hits(edge):
 			spans = append(spans, span{f.Start, j.heardBy(j.firstAnswer(f, edge), edge)})
 		}

@@ -232,7 +232,7 @@ func (j *judge) checkAnswer(s story, op *history.Op) (Name, string) {
 		return WrongAnswer, "was only a hint"
 	}
 	switch op.Outcome {
-	case history.Uncertain, history.Unsent, history.Hinted, history.Shed, history.Released, history.Denied:
+	case history.Uncertain, history.Unsent, history.NotLeader, history.Hinted, history.Shed, history.Released, history.Denied:
 		return "", ""
 	case history.Invalid:
 		if j.mayLackPath(op) || j.mayFollow(op, func(p plan) bool { return op.TTL > p.MaxTTL }) {
@@ -322,6 +322,9 @@ func (j *judge) checkLive(s story, op *history.Op, k known) (Name, string) {
 	}
 	if k.kept != nil {
 		j.Evidence[liveReads]++
+		if k.kept.Half != "" && op.Half != "" && k.kept.Half != op.Half {
+			j.Evidence[ReadsAfterTakeover]++
+		}
 		if changes(op) && j.between(k.kept, op, fences) {
 			j.Evidence[Renewals]++
 		}

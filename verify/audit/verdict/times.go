@@ -74,7 +74,11 @@ func (j *judge) checkStalls() {
 		if i := slices.IndexFunc(j.byEdge[edge.ID], func(op *history.Op) bool {
 			return op.First && op.Done-op.Sent > stallLimit && !slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
 				harms := f.Kills() || f.Kind == history.Pause || f.Kind == history.Degrade && f.Label != history.Slow
-				return (harms && f.Hits(edge.ID) || f.Kind == history.GatewayDown && f.Gateway == op.Gateway) && f.Overlaps(op.Sent, op.Done)
+				ofPair := j.Network.PairOf(f.Half) == edge.ID            // checkTakeover times it.
+				if f.Kills() && f.Hits(edge.ID) && edge.Standby != nil { // A call waits for either half to lead.
+					f.Ended = max(f.Ended, j.firstAnswer(f, edge.ID))
+				}
+				return (harms && f.Hits(edge.ID) || ofPair || f.Kind == history.GatewayDown && f.Gateway == op.Gateway) && f.Overlaps(op.Sent, op.Done)
 			})
 		}); i >= 0 {
 			j.violate(Stalled, "%s had no fault of its own, yet took this long: %v", edge.ID, j.byEdge[edge.ID][i])
@@ -135,6 +139,9 @@ func (j *judge) checkFault(f history.Fault) {
 		j.Evidence[MixedFaults]++
 	}
 	switch {
+	case f.Half != "":
+		j.checkTakeover(f)
+		return
 	case f.Kind == history.GatewayDown:
 		j.checkGatewayDown(f)
 		return
