@@ -88,3 +88,25 @@ func TestNothingFollowsACloseRecord(t *testing.T) {
 	}()
 	l.Append([]byte("late"))
 }
+
+func TestAMirroredAnswerWaitsForANewFrameOnBothDisks(t *testing.T) {
+	r := &recorder{}
+	l := New(r, 40)
+	l.AwaitMirror(40)
+	step := func(what string, do func(), answered int) {
+		t.Helper()
+		if do(); len(r.answered) != answered {
+			t.Fatalf("after %s, %v are answered", what, r.answered)
+		}
+	}
+	read := func() { l.AnswerSaved(0, 1, &ok); l.Write(0, false, false) }
+	step("a read with nothing unsaved", read, 0)
+	step("the standby's sync", func() { l.AwaitMirror(41) }, 0)
+	step("both", func() { l.Saved(1) }, 1)
+	step("another read", read, 1)
+	step("the leader's sync", func() { l.Saved(1) }, 1)
+	if l.Busy() || l.Watch(unit.Mono(2*StallAfter)) != unit.Never {
+		t.Error("the disk is blamed for the standby")
+	}
+	step("doing without the standby", l.DropMirror, 2)
+}

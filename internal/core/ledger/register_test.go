@@ -117,3 +117,31 @@ func TestARestatementReplacesEvenAVoidLedger(t *testing.T) {
 	}
 	expect(t, l, Op{Grant: &Transfer{Caller: caller(l, 1), Total: 700}}, true, "the next operation")
 }
+
+func TestHoldersChangeAtACheckInAndInTheOrderOfTheNewestRunsPairings(t *testing.T) {
+	const edge, standby unit.NodeID = 1, 9
+	own, other, both := wire.HalvesOf(edge, edge), wire.HalvesOf(edge, standby), wire.HalvesOf(edge, edge, standby)
+	l := holding(t)
+	step := func(op Op, applies bool, what string, holders wire.Halves) {
+		t.Helper()
+		if expect(t, l, op, applies, what); l.Register(edge).Holders != holders {
+			t.Fatalf("after %s the holders are %+v", what, l.Register(edge).Holders)
+		}
+	}
+	pair := func(run unit.RunID, change uint32, holders wire.Halves) Op {
+		return Op{Pair: &Pairing{Node: edge, Run: run, Change: change, Holders: holders, From: 70}}
+	}
+	step(takeNumber(2, 0), true, "a start", own)
+	step(pair(2, 1, both), false, "a pairing before its check-in", own)
+	step(numberedCheckIn(l, 1, 2, 1), true, "its check-in", own)
+	step(pair(2, 3, both), true, "its third pairing", both)
+	step(pair(2, 2, own), false, "its second", both)
+	if heard := l.Account(edge).Mark.Pos; heard != 70 {
+		t.Errorf("home has heard up to %d, so it could not tell the standby's disk from an older one", heard)
+	}
+	takeover := takeNumber(3, 1)
+	takeover.TakeNumber.On = other
+	step(takeover, true, "the standby's number", both)
+	step(pair(2, 4, own), false, "the old leader's wish to do without it", both)
+	step(numberedCheckIn(l, 1, 3, 2), true, "the standby's check-in", other)
+}

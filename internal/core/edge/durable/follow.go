@@ -22,8 +22,9 @@ func (l *Replayed) Follow(f disk.Frame) error {
 	gone := min(l.stale, len(l.frames)-l.sinceBase)
 	clear(l.frames[:gone])
 	l.frames, l.ends, l.stale = l.frames[gone:], l.ends[gone:], l.stale-gone
-	l.ForgetDated()
-	return l.Replay(f)
+	err := l.Image.Follow(f)
+	l.keep(f)
+	return err
 }
 
 // Last returns the log's last frame.

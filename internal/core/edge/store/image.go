@@ -73,18 +73,28 @@ func (m *Image) Head() *record.Head {
 
 // Replay applies a frame. It forgets ended ids as the edge that wrote the log did, since a long
 // log may name many more of them than were ever in memory together.
-func (m *Image) Replay(f disk.Frame) error {
+func (m *Image) Replay(f disk.Frame) error { return m.replay(f, math.MaxInt) }
+
+// Follow is Replay for a log that is still being written. It forgets more ids than the frame can have ended,
+// but not all that are due after an idle minute, since the leader's next answers would wait for that.
+func (m *Image) Follow(f disk.Frame) error {
+	const least = 256
+	m.forgetDated()
+	return m.replay(f, least+len(f.Data)/8)
+}
+
+func (m *Image) replay(f disk.Frame, mostForgotten int) error {
 	if err := m.Book.Replay(f.Data, m); err != nil {
 		return err
 	}
 	if len(m.undated) == 0 && !m.redating {
-		m.Book.Forget(m.Watermark, math.MaxInt)
+		m.Book.Forget(m.Watermark, mostForgotten)
 	}
 	return nil
 }
 
-// ForgetDated lets go of the oldest undated tombstones that the log has dated since, so that a replay can go on forgetting ended ids.
-func (m *Image) ForgetDated() {
+// forgetDated lets go of the oldest undated tombstones that the log has dated since, so that a replay can go on forgetting ended ids.
+func (m *Image) forgetDated() {
 	for ; len(m.undated) > 0; m.undated = m.undated[1:] {
 		if until, dead := m.Book.DeadUntil(m.undated[0]); dead && until == Undated {
 			return

@@ -1,0 +1,141 @@
+package rig_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
+)
+
+// These stories ask what a takeover does to what a leader keeps in memory, or measures by its own clocks.
+
+func withStandby(net func() *topology.Topology) func() *topology.Topology {
+	return func() *topology.Topology {
+		t := net()
+		t.Edges[pairedEdge].Standby = &topology.Edge{ID: "edge-0b"}
+		return t
+	}
+}
+
+// pairOn is coupleOn for a network whose max_ttl is short.
+func pairOn(s *stage) *couple {
+	return &couple{stage: s, own: s.Machines[pairedEdge], standby: s.Halves(pairedEdge)[1]}
+}
+
+func TestATakeoverKeepsSequencesAndBars(t *testing.T) {
+	couples(t, plan.TrustNever, func(c *couple) {
+		ensure := func(r call.Request, sequence call.Sequence, rate unit.Kbps) call.Request {
+			r.Op, r.Sequence, r.Rate, r.Wait = call.Ensure, sequence, rate, time.Second
+			return r
+		}
+		live, barred := c.request("out", 0, quarterHour), c.request("out", 0, quarterHour)
+		c.expectOutcome(pairedEdge, ensure(live, 20, 2000), call.OK)
+		c.expectOutcome(pairedEdge, call.Request{Op: call.Release, ID: barred.ID, Sequence: 20}, call.OK)
+		for range 2 {
+			c.loseDisk(c.standby) // The second takeover goes by a restated log.
+			c.StartOn(c.standby)
+			c.pairsAgain()
+			c.takeOver()
+			c.expectOutcome(pairedEdge, ensure(live, 19, 1000), call.Overtaken)
+			c.expectOutcome(pairedEdge, ensure(live, 20, 1000), call.Exists)
+			c.expectOutcome(pairedEdge, ensure(barred, 20, 1000), call.Overtaken)
+		}
+		c.expectOutcome(pairedEdge, ensure(barred, 21, 1000), call.OK)
+	})
+}
+
+func TestATakeoverKeepsToTheLongAllowance(t *testing.T) {
+	scriptOn(t, withStandby(shortNetwork), 2, func(s *stage) {
+		c, last := pairOn(s), call.Request{}
+		for range allFilms / film {
+			last = s.request("home", film, filmTTL)
+			s.obtain(time.Second, "a film", pairedEdge, last)
+		}
+		s.Run(3 * time.Second) // The allowance has come down to the films.
+		c.takeOver()
+		s.expectOutcome(pairedEdge, call.Request{Op: call.Extend, ID: last.ID, TTL: filmTTL}, call.OK)
+		s.Isolate(c.site())
+		s.pressLong(pairedEdge)
+		films := unit.Kbps(s.Check.View(c.standby).Live) * film
+		if held := s.lasting(pairedEdge); held < films {
+			s.failf(check.EarlyReclaim, "%d kbps are held for %d of films", held, films)
+		}
+	})
+}
+
+// The lesser class asks from the first moment of the new run, and room for the stranded one comes free just then.
+func TestATakeoverLetsNoNewcomerOvertakeAStrandedReservation(t *testing.T) {
+	scriptOn(t, withStandby(evenlyRanked), 3, func(s *stage) {
+		c := pairOn(s)
+		blocking, feed := s.bookInClass(pairedEdge, "tv", "side", 5*unit.Gbps), s.bookInClass(pairedEdge, "tv", "out", 6*unit.Gbps)
+		s.SetLinkDown(core, true)
+		s.Run(3 * time.Second)
+		if !s.get(pairedEdge, feed.ID).Reservation.Stranded {
+			s.fatalf("it is not stranded")
+		}
+		c.own.Kill()
+		c.own.HangUp()
+		s.Await(promptTakeover, tick/10, func() bool { return !s.Node(c.standby.ID).TakingOver() && s.ready(c.standby.ID)() })
+		newcomer := s.request("side", 5*unit.Gbps, time.Hour)
+		newcomer.Class = "tv"
+		s.AskOn(c.standby, call.Request{Op: call.Release, ID: blocking.ID}, func(*call.Answer) {})
+		s.AskOn(c.standby, newcomer, func(*call.Answer) {})
+		s.within(3*time.Second, "it moves", func() bool { return !s.get(pairedEdge, feed.ID).Reservation.Stranded })
+	})
+}
+
+// No other node's stopwatch is heard, so the standby's own must have been sighted.
+func TestAStandbyMeasuresTheGapOfItsTakeoverByItself(t *testing.T) {
+	couples(t, plan.TrustNever, func(c *couple) {
+		c.Run(3 * time.Second)
+		r := c.request("out", unit.Mbps, 2*time.Second)
+		c.obtain(time.Second, "an admit", pairedEdge, r)
+		expires := c.Now() + r.TTL
+		c.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool {
+			return to == c.standby.ID && slices.ContainsFunc(wire.Parts(m), is[*wire.Pong])
+		}
+		c.own.PowerOff()
+		c.serves(silentTakeover, "the standby serves")
+		c.Run(expires + 50*tick - c.Now())
+		c.expectOutcome(pairedEdge, call.Request{Op: call.Get, ID: r.ID}, call.NotFound)
+	})
+}
+
+// The standby's battery clock is 15 s ahead of the leader's, and every wall clock is fast after the blackout.
+func TestTheLeadersBatteryClockMeasuresNothingAtItsStandby(t *testing.T) {
+	scriptOn(t, withStandby(withBatteries(12)), 2, func(s *stage) {
+		c := pairOn(s)
+		s.Run(5 * time.Second)
+		s.obtain(2*time.Second, "an admit", pairedEdge, s.request("out", unit.Mbps, time.Minute))
+		s.Run(2 * time.Second)
+		s.cutPower(s.Others())
+		s.makeAllClocksFast()
+		s.bootAgain(slices.Concat(s.Others(c.site()...), []unit.NodeID{c.standby.ID})...)
+		if s.Run(50 * time.Second); s.Check.View(c.standby).Live != 1 {
+			s.failf(check.EndedEarly, "its room has been freed")
+		}
+	})
+}
+
+// The checker fails a step that forgets them all.
+func TestAStandbyForgetsEndedIdsInSlices(t *testing.T) {
+	scriptOn(t, pairedNetwork(plan.TrustNever), 1, func(s *stage) {
+		c := coupleOn(s)
+		for i := range 120_000 {
+			c.AskOn(c.own, call.Request{Op: call.Release, ID: fmt.Sprint("ended", i)}, func(*call.Answer) {})
+			if i%200 == 0 {
+				c.Run(tick)
+			}
+		}
+		c.Run(call.DeadTime + 5*time.Second)
+		c.keep()
+		c.takeOver()
+	})
+}
