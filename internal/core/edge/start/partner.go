@@ -79,10 +79,11 @@ func (m *Machine) leftBehind() bool {
 }
 
 // beginEvents begins a break's stream of events. That takes in those whose sequences the other machine may have used for its own.
+// It cannot have if this machine was the only holder, since it could then have gone on only by a break.
 func (m *Machine) beginEvents(sequence uint64) {
 	log := m.out.Log
 	log.History.BeginStream(m.c.Rand.Uint64()|1, sequence)
-	if log.Unshared != 0 && m.leftBehind() {
+	if log.Unshared != 0 && m.leftBehind() && !log.State.Holders.Only(m.self, m.c.Machine) {
 		m.out.Resequenced = log.History.Backdate(log.Unshared)
 	}
 	log.Unshared = 0
