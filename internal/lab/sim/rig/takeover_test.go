@@ -10,6 +10,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
 )
@@ -137,5 +138,28 @@ func TestAStandbyForgetsEndedIdsInSlices(t *testing.T) {
 		c.Run(call.DeadTime + 5*time.Second)
 		c.keep()
 		c.takeOver()
+	})
+}
+
+func TestABreakKeepsTheSequencesOfALogThatHadNoOtherHolder(t *testing.T) {
+	batteryCouples(t, func(c *couple) {
+		c.standby.PowerOff()
+		c.keep()
+		c.Run(15 * time.Second)
+		c.AskOn(c.own, c.request("out", 1, quarterHour), func(a *call.Answer) {
+			c.kept = append(c.kept, a.Reservation.ID)
+			c.After(0, func() { c.rebootUnplugged(c.own) })
+		})
+		c.within(5*time.Second, "the leader goes on alone", c.inStage(c.own.ID, view.Alone))
+		last := c.kept[len(c.kept)-1]
+		before := c.sequences()[last]
+		home, _ := c.Plan().Home(pairedEdge)
+		c.refound(home, c.site()...)
+		c.own.Unplugged = false
+		c.StartOn(c.standby)
+		c.pairsAgain()
+		if after := c.sequences()[last]; after != before || c.Check.Counts.Breaks != 1 {
+			c.failf(check.BadEvents, "after %d breaks, event %d has become %d", c.Check.Counts.Breaks, before, after)
+		}
 	})
 }
