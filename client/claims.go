@@ -152,7 +152,7 @@ func (l *Line) hear(from *half, answer *v1.GetLeadResponse) {
 		from.claim.Store(nil)
 		return
 	}
-	from.id = answer.GetNode().GetId()
+	from.id, from.handedOver = answer.GetNode().GetId(), answer.HandedOver
 	from.claim.Store(&answer.Lead)
 	if l.learns {
 		_ = l.setHalves(l.halvesAfter(from, answer)) // It fails for an address that may not be sent the token, which is then not used.

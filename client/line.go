@@ -20,7 +20,7 @@ import (
 const (
 	// takeoverPatience is how long a call waits for either half of a pair to take it.
 	takeoverPatience = 2 * time.Second
-	// A half that has lost the lead has answerGrace to say so. One that does runs, and has takeoverPatience to answer its last calls.
+	// A half that has lost the lead, and has never been heard to claim it, has answerGrace to say so.
 	answerGrace = 100 * time.Millisecond
 )
 
@@ -51,8 +51,9 @@ type half struct {
 	claim atomic.Pointer[uint64] // This is its last word on its lead, or nil if it does not answer.
 
 	// The line's lock guards these.
-	id      string // It has given this as its own.
-	watched bool
+	id         string // It has given this as its own.
+	watched    bool
+	handedOver bool // It says that the last leader stopped cleanly.
 }
 
 // Lead is the time for which a Line takes one half for the leader.
@@ -159,18 +160,22 @@ func (l *Line) choose() {
 	next := &Lead{half: best, passed: make(chan struct{})}
 	next.abandoned, next.abandon = context.WithCancel(context.Background())
 	if l.lead.Store(next); old != nil {
-		old.pass()
+		old.pass(best.handedOver)
 	}
 }
 
-func (l *Lead) pass() {
+// pass gives a half that runs takeoverPatience to answer its last calls. One that still claims the lead which was taken from it gets no time.
+func (l *Lead) pass(handedOver bool) {
 	close(l.passed)
-	time.AfterFunc(answerGrace, func() {
-		if claim := l.half.claim.Load(); claim != nil && *claim == 0 {
+	go func() {
+		if l.half.claim.Load() == nil && !handedOver {
+			time.Sleep(answerGrace)
+		}
+		if claim := l.half.claim.Load(); handedOver || claim != nil && *claim == 0 {
 			time.Sleep(takeoverPatience)
 		}
 		l.abandon()
-	})
+	}()
 }
 
 // Lead returns the half that the line takes for the leader now.

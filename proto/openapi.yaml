@@ -1244,6 +1244,12 @@ components:
                     description: The identity of the node's cluster.
                     title: cluster
                     type: string
+                handedOver:
+                    description: |-
+                        The node leads because the last leader stopped cleanly, and that one may still be answering its last calls.
+                         Otherwise a call that the last leader has left unanswered will stay so.
+                    title: handed_over
+                    type: boolean
                 lead:
                     description: Above zero while the node leads. It rises with each takeover, so if both halves claim to lead, the higher is right.
                     format: int64

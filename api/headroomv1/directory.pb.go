@@ -76,7 +76,10 @@ type GetLeadResponse struct {
 	// The other half. Unset if the edge has no standby.
 	Partner *DirectoryNode `protobuf:"bytes,3,opt,name=partner,proto3" json:"partner,omitempty"`
 	// The identity of the node's cluster.
-	Cluster       string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Cluster string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// The node leads because the last leader stopped cleanly, and that one may still be answering its last calls.
+	// Otherwise a call that the last leader has left unanswered will stay so.
+	HandedOver    bool `protobuf:"varint,5,opt,name=handed_over,json=handedOver,proto3" json:"handed_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +140,13 @@ func (x *GetLeadResponse) GetCluster() string {
 		return x.Cluster
 	}
 	return ""
+}
+
+func (x *GetLeadResponse) GetHandedOver() bool {
+	if x != nil {
+		return x.HandedOver
+	}
+	return false
 }
 
 type GetLossesRequest struct {
@@ -667,12 +677,14 @@ const file_headroom_v1_directory_proto_rawDesc = "" +
 	"\x1bheadroom/v1/directory.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\"5\n" +
 	"\x0eGetLeadRequest\x12\x19\n" +
 	"\x05known\x18\x01 \x01(\x04H\x00R\x05known\x88\x01\x01B\b\n" +
-	"\x06_known\"\xa5\x01\n" +
+	"\x06_known\"\xc6\x01\n" +
 	"\x0fGetLeadResponse\x12\x12\n" +
 	"\x04lead\x18\x01 \x01(\x04R\x04lead\x12.\n" +
 	"\x04node\x18\x02 \x01(\v2\x1a.headroom.v1.DirectoryNodeR\x04node\x124\n" +
 	"\apartner\x18\x03 \x01(\v2\x1a.headroom.v1.DirectoryNodeR\apartner\x12\x18\n" +
-	"\acluster\x18\x04 \x01(\tR\acluster\"\x12\n" +
+	"\acluster\x18\x04 \x01(\tR\acluster\x12\x1f\n" +
+	"\vhanded_over\x18\x05 \x01(\bR\n" +
+	"handedOver\"\x12\n" +
 	"\x10GetLossesRequest\"\xab\x01\n" +
 	"\x11GetLossesResponse\x12'\n" +
 	"\x0fforfeited_edges\x18\x01 \x03(\tR\x0eforfeitedEdges\x12!\n" +

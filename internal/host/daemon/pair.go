@@ -7,6 +7,7 @@ import (
 	"headroom/internal/core/node"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/serve/server"
 )
 
@@ -21,11 +22,11 @@ const (
 // pairing is what a driver keeps for an edge with a standby. The driver's lock guards it.
 type pairing struct {
 	lead       server.Lead
-	run        unit.RunNumber // This is what lead was last told,
-	partner    unit.NodeID    // and the plan then named this other half,
-	hasPartner bool           // or none.
-	holdUntil  unit.Mono      // It is zero unless the node is taking over.
-	held       []heldRequest  // The API's limits on its load bound these.
+	claim      server.Claim  // This is what lead was last told,
+	partner    unit.NodeID   // and the plan then named this other half,
+	hasPartner bool          // or none.
+	holdUntil  unit.Mono     // It is zero unless the node is taking over.
+	held       []heldRequest // The API's limits on its load bound these.
 }
 
 type heldRequest struct {
@@ -54,9 +55,9 @@ func (d *driver) takeHeld() {
 // followPair notes what a step has made of the node's part, and returns when held requests are due.
 func (d *driver) followPair() unit.Mono {
 	p := &d.pair
-	if run, _ := d.node.Lead(); run != p.run {
-		p.run = run
-		p.lead.Set(run)
+	if run, _ := d.node.Lead(); run != p.claim.Run {
+		p.claim = server.Claim{Run: run, HandedOver: run != 0 && d.node.Edge().Verdict == view.ClosedLog}
+		p.lead.Set(p.claim)
 	}
 	switch {
 	case !d.node.TakingOver():
@@ -74,7 +75,7 @@ func (d *driver) followPair() unit.Mono {
 func (p *pairing) setPartner(next *plan.Plan, self unit.NodeID) {
 	if partner, has := next.Partner(self); has != p.hasPartner || partner != p.partner {
 		p.partner, p.hasPartner = partner, has
-		p.lead.Set(p.run)
+		p.lead.Set(p.claim)
 	}
 }
 

@@ -14,30 +14,36 @@ import (
 	"headroom/internal/serve/rpc"
 )
 
+// Claim is a node's word on whether it leads.
+type Claim struct {
+	Run        unit.RunNumber // It leads in this one. It is zero if it does not lead.
+	HandedOver bool           // The run before that stopped cleanly.
+}
+
 // Lead tells a server whether its node leads the edge. The zero Lead says that it does not. It matters only in a pair.
 type Lead struct {
 	mu      sync.Mutex
-	run     unit.RunNumber
+	claim   Claim
 	changed chan struct{}
 }
 
-// Set takes the number of the run in which the node leads, or zero. It must also be called when the plan gives the node another partner.
-func (l *Lead) Set(run unit.RunNumber) {
+// Set takes the node's claim. It must also be called when the plan gives the node another partner.
+func (l *Lead) Set(c Claim) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.changed != nil {
 		close(l.changed)
 	}
-	l.run, l.changed = run, nil
+	l.claim, l.changed = c, nil
 }
 
-func (l *Lead) get() (_ unit.RunNumber, changed <-chan struct{}) {
+func (l *Lead) get() (_ Claim, changed <-chan struct{}) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.changed == nil {
 		l.changed = make(chan struct{})
 	}
-	return l.run, l.changed
+	return l.claim, l.changed
 }
 
 // half is a node's part in a pair.
@@ -52,8 +58,8 @@ func (h *half) standsBy() bool {
 	if _, paired := h.backend.Plan().Partner(h.backend.Self()); !paired {
 		return false
 	}
-	run, _ := h.lead.get()
-	return run == 0
+	claim, _ := h.lead.get()
+	return claim.Run == 0
 }
 
 // awaitDeposed reports whether the node has stopped leading before ctx ended.
@@ -100,14 +106,14 @@ func (h *half) register(s *rpc.Server, r routes) {
 
 func (h *half) getLead(ctx context.Context, m *v1.GetLeadRequest) (*v1.GetLeadResponse, error) {
 	self := h.backend.Self()
-	run, changed := h.lead.get()
-	if m.Known != nil && unit.RunNumber(*m.Known) == run {
+	claim, changed := h.lead.get()
+	if m.Known != nil && unit.RunNumber(*m.Known) == claim.Run {
 		m.Reset() // It may be large.
 		h.hold(ctx, changed)
-		run, _ = h.lead.get()
+		claim, _ = h.lead.get()
 	}
 	p := h.backend.Plan()
-	answer := &v1.GetLeadResponse{Lead: uint64(run), Cluster: p.Cluster, Node: directory.Address(p, self)}
+	answer := &v1.GetLeadResponse{Lead: uint64(claim.Run), HandedOver: claim.HandedOver, Cluster: p.Cluster, Node: directory.Address(p, self)}
 	if other, paired := p.Partner(self); paired {
 		answer.Partner = directory.Address(p, other)
 	}

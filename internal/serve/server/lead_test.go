@@ -44,12 +44,18 @@ func startPair(t *testing.T) (own, standby stubHalf) {
 
 func (h stubHalf) takeOver(run unit.RunNumber) {
 	h.node.answerWith(nil)
-	h.lead.Set(run)
+	h.lead.Set(Claim{Run: run})
+}
+
+func (h stubHalf) handOver(to stubHalf, run unit.RunNumber) {
+	h.lead.Set(Claim{})
+	to.node.answerWith(nil)
+	to.lead.Set(Claim{Run: run, HandedOver: true})
 }
 
 func (h stubHalf) standBy() {
 	h.node.answerWith(func(call.Request) call.Answer { return call.Answer{Outcome: call.NotLeader} })
-	h.lead.Set(0)
+	h.lead.Set(Claim{})
 }
 
 func (h stubHalf) connect(o client.Options) *client.Client {
@@ -93,6 +99,30 @@ func TestAClientLeavesALeaderThatHangsForOneWithALaterRun(t *testing.T) {
 	}
 }
 
+func TestALeaderThatHandsOverHasTimeForItsLastCalls(t *testing.T) {
+	own, standby := startPair(t)
+	own.takeOver(1)
+	line, err := client.NewLine(own.url, client.Options{Standby: standby.url})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer line.Close()
+	defer line.Hold()()
+	for !line.Lead().Confirmed() {
+		time.Sleep(time.Millisecond)
+	}
+	old := line.Lead()
+	standby.lead.Set(Claim{Run: 2, HandedOver: true}) // The old leader's own word is late.
+	for line.Lead() == old {
+		time.Sleep(time.Millisecond)
+	}
+	select {
+	case <-old.Context().Done():
+		t.Error("its calls were given up")
+	case <-time.After(300 * time.Millisecond):
+	}
+}
+
 func TestAStreamOutlastsAHandOverWithItsOrder(t *testing.T) {
 	const operations, lastTaken, invalid, apart = 2000, 700, 720, 710
 	own, standby := startPair(t)
@@ -100,8 +130,7 @@ func TestAStreamOutlastsAHandOverWithItsOrder(t *testing.T) {
 	taken := 0
 	own.node.answerWith(func(r call.Request) call.Answer {
 		if taken++; taken == lastTaken+1 {
-			own.lead.Set(0)
-			standby.takeOver(2)
+			own.handOver(standby, 2)
 		}
 		if taken > lastTaken {
 			return call.Answer{Outcome: call.NotLeader}
@@ -167,8 +196,7 @@ func TestABatchThatAHandOverCutsInTwoIsFinishedByTheNextLeader(t *testing.T) {
 			if r.ID != "missed" || r.Op == call.Release {
 				return call.Answer{Outcome: call.OK, Reservation: call.Reservation{ID: r.ID}}
 			}
-			own.lead.Set(0)
-			standby.takeOver(2)
+			own.handOver(standby, 2)
 			return call.Answer{Outcome: call.NotLeader}
 		})
 		release := &v1.Operation{Call: &v1.Operation_Release{Release: &v1.ReleaseRequest{Id: released}}}
