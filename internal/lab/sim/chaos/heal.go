@@ -72,6 +72,9 @@ func (t *trial) heal() {
 	if t.focus == cabinets {
 		t.rebootAlone()
 	}
+	if t.pairs {
+		t.takeTurns()
+	}
 	t.endOutages()
 	if t.chance(0.08) {
 		t.moveInTurn()

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -130,9 +131,11 @@ func (t *trial) startSiteAfter(id unit.NodeID, d time.Duration) {
 }
 
 // hotPair returns the machines of the busiest edge, if that has two.
-func (t *trial) hotPair() (leader, other *world.Machine, paired bool) {
-	halves := t.Halves(t.hot)
-	if leader, other = halves[0], halves[len(halves)-1]; t.Serving(t.hot) == other {
+func (t *trial) hotPair() (leader, other *world.Machine, paired bool) { return t.pairOf(t.hot) }
+
+func (t *trial) pairOf(edge unit.NodeID) (leader, other *world.Machine, paired bool) {
+	halves := t.Halves(edge)
+	if leader, other = halves[0], halves[len(halves)-1]; t.Serving(edge) == other {
 		leader, other = other, leader
 	}
 	return leader, other, leader != other
@@ -321,6 +324,71 @@ func (t *trial) giveUpHalf(m, other *world.Machine) {
 			}
 		})
 	})
+}
+
+// takeTurns has the leader of a pair that is in order fail several times under load, each time as soon as the two are paired again.
+// The other half must take over with no command and no break. Among other faults, a pair is seldom whole for long enough.
+func (t *trial) takeTurns() {
+	const eager = 5 * time.Millisecond
+	i := slices.IndexFunc(t.Active(), t.Plan().WantsPair)
+	if i < 0 {
+		return
+	}
+	edge, breaks := t.Active()[i], t.Check.Counts.Breaks
+	t.unaided, t.quiet = true, false
+	defer func() { t.unaided, t.quiet = false, true }()
+	t.startClients()
+	for range 2 + t.rand.IntN(3) {
+		t.hot = edge
+		t.Run(t.between(time.Millisecond, 300*time.Millisecond))
+		leader, other, _ := t.pairOf(edge)
+		if !t.homeOutlives(leader) || !t.InOrder(leader.ID) || !t.InOrder(other.ID) {
+			break
+		}
+		mend := t.failLeader(leader)
+		if !t.Await(bareMajorityPatience, eager, func() bool { v := t.Check.View(other); return v.Pair != nil && v.Pair.Leads }) {
+			t.Check.Fail(check.Stuck, "%v has not taken over: it waits for %s", other, t.Waiting(other.ID))
+		}
+		t.audit(other)
+		t.Run(t.between(time.Millisecond, 200*time.Millisecond))
+		mend()
+		t.await(patience, "the pair", func() string {
+			if !leader.Up() {
+				t.StartOn(leader)
+			}
+			return cmp.Or(t.stopUnderWay(), t.Disorder(), t.Weakness())
+		})
+	}
+	t.quiet = true
+	if t.awaitOrder(); t.Check.Counts.Breaks > breaks {
+		t.Check.Fail(check.NeedlessBreak, "the leaders of n%d have failed one at a time, and that has cost a break", edge)
+	}
+}
+
+// homeOutlives reports whether the home of a machine's edge has a majority without that machine.
+func (t *trial) homeOutlives(m *world.Machine) bool {
+	home, has := t.Plan().Home(t.edgeOf(m))
+	return has && (len(t.voters(home)) >= 3 || !slices.Contains(t.voters(home), m.ID))
+}
+
+// failLeader returns how to end its fault. The process may then have to be started.
+func (t *trial) failLeader(m *world.Machine) (mend func()) {
+	kind := pick(t.rand, "crashes", "loses power", "is paused", "is cut off", "stops", "loses its disk")
+	t.Logf("FAULT the leader %v %s", m, kind)
+	switch kind {
+	case "is paused":
+		m.Pause()
+		return m.Resume
+	case "is cut off":
+		return t.isolate(m.ID)
+	case "stops":
+		m.Stop(nil)
+	default:
+		if t.end(m, kind != "crashes"); kind == "loses its disk" && !t.isMember(m.ID) && t.mayLoseDisks(m) {
+			t.wipeDisk(m)
+		}
+	}
+	return func() {}
 }
 
 // replaceHalf gives one half of a pair that is in order an empty disk on a new machine. That must cost no break, and need no command.
