@@ -17,8 +17,8 @@ import (
 const (
 	east1, east2, west1, west2 unit.NodeID = 0, 1, 2, 3
 
-	wayRound = "WEST/west"
-	pastStart     = 2 * time.Minute
+	wayRound  = "WEST/west"
+	pastStart = 2 * time.Minute
 )
 
 func threeClasses() *topology.Topology {
