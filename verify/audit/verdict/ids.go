@@ -247,7 +247,7 @@ func (j *judge) checkAnswer(s story, op *history.Op) (Name, string) {
 		if op.Link == "" || op.Call == history.Reserve && !slices.ContainsFunc(s, func(o *history.Op) bool {
 			meant := o == op || o.Call == history.Modify && mayHaveApplied(o) && !precedes(op, o)
 			return meant && slices.Contains(slices.Concat(j.routes(op.Edge, o.Asked.Path, op.Done)...), op.Link)
-		}) {
+		}) && !j.deferKept(s, op) {
 			return WrongAnswer, "names no link of its path"
 		}
 	}
@@ -385,7 +385,7 @@ func (j *judge) checkDenial(s story, op *history.Op, k known) (Name, string) {
 	case op.LeavesOpen() && op.Call != history.Modify && live(k.kept):
 		j.unconfirmed = append(j.unconfirmed, withheld{op, s.lastShown(op), s})
 		return "", ""
-	case givesWay(op) && !j.mayGiveWay(s, op):
+	case givesWay(op) && !j.mayGiveWay(s, op) && !j.deferKept(s, op):
 		return Refused, "gave way, though nothing calls for that"
 	case op.Outcome == history.Exists, op.Outcome == history.Aborted, !live(k.promised), changes(op) && op.Outcome == history.Rejected:
 		return "", ""
