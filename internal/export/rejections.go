@@ -139,7 +139,8 @@ func (c *encoder) rejected(page *v1.ListRefusedResponse) []Event {
 	const usualBytes = 640
 	events, b := make([]Event, len(page.Refused)), make([]byte, 0, usualBytes*len(page.Refused))
 	for i, r := range page.Refused {
-		key, body := len(b), 0
+		var body int
+		key := len(b)
 		b, body = c.begin(b, page.Feed, strconv.FormatUint(r.Number, 10), rejectedType)
 		if !strings.ContainsFunc(r.Id, barredFromAttributes) {
 			b = appendText(b, `,"subject":`, r.Id)
