@@ -100,7 +100,7 @@ func describe(now time.Time, p *plan.Plan, self unit.NodeID, op call.Op, a *call
 	}
 	r.Tenant, r.ID, r.Owner, r.Path = unit.Tenant(own(string(asked.Tenant))), own(asked.ID), own(asked.Owner), own(path)
 	if len(r.Links) == 0 {
-		r.Links = linksOf(p, p.Nodes[self].Paths, r.Path, r.Link)
+		r.Links = linksOf(p, p.Nodes[p.EdgeOf(self)].Paths, r.Path, r.Link)
 	}
 	return r
 }

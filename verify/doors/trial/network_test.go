@@ -3,6 +3,7 @@ package trial
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -166,4 +167,14 @@ services: [{id: down, from: [hub]}]
 	n.apply(strings.Replace(inventory, "true, enforce: false", "true", 1))
 	n.Headroom("outage", "end", "C1")
 	n.advises("[e0/call e1/call]")
+}
+
+func TestTheManualsTopologyIsOnTrialWhereItSays(t *testing.T) {
+	manual, err := os.ReadFile("../../../docs/planning.md")
+	rig.Check(t, err)
+	_, example, _ := strings.Cut(string(manual), "```yaml")
+	example, _, _ = strings.Cut(example, "```")
+	checked, err := rig.Run(rig.Binary, "check", rig.WriteFile(t, "network.yaml", example))
+	rig.Check(t, err)
+	has(t, checked, "at edge edge-001 and for class tv")
 }

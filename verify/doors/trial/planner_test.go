@@ -23,6 +23,8 @@ import (
 
 	"github.com/nats-io/nats.go"
 
+	v1 "headroom/api/headroomv1"
+	"headroom/client"
 	"headroom/internal/lab/workload"
 	"headroom/verify/doors/rig"
 )
@@ -239,4 +241,24 @@ func TestTheDashboardNamesTheLinkToUpgrade(t *testing.T) {
 		}
 	}
 	rig.Check(t, rig.Unless(len(want) == 0, "the dashboard lacks %d queries", len(want)))
+}
+
+func TestAStandbyThatTakesOverAdvisesAndIsExported(t *testing.T) {
+	n := start(t, strings.Replace(enforced, "{id: e1,", "{id: e1, enforce: false, standby: {id: e1b},", 1))
+	state := filepath.Join(t.TempDir(), "state.json")
+	refuse := func(id string) string {
+		rig.Eventually(t, func() error {
+			_, err := n.edge.Reserve(t.Context(), request(id, 20_000, time.Minute))
+			rejected, ok := errors.AsType[*client.RejectedError](err)
+			return rig.Unless(ok && rejected.Advisory && rejected.NeverFits(), "a request above the capacity gives %v", err)
+		})
+		return rejectedIn(t, n.export("-", state))
+	}
+	has(t, refuse("before"), "e1 before {[core outward]", "20000 true}")
+	rig.Eventually(t, func() error {
+		edge, err := n.edge.Status.GetEdge(t.Context(), new(v1.GetEdgeRequest))
+		return errors.Join(err, rig.Unless(edge.GetPair().GetPaired(), "the pair is %v", edge.GetPair()))
+	})
+	n.Do(workload.Kill, "e1")
+	has(t, refuse("after"), "e1 after {[core outward]", "20000 true}", "e1 headroom.rejections.missing")
 }
