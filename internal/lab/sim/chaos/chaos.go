@@ -42,6 +42,7 @@ type trial struct {
 	settles bool // See drawsSettling.
 	*rig.Cluster
 	rand   *rand.Rand
+	advice *rand.Rand // see adviceOf
 	counts Counts
 	nodes  []*machineState // of the machines that have the nodes' addresses
 	states map[*world.Machine]*machineState
@@ -107,9 +108,13 @@ func Run(seed uint64, trace io.Writer) Outcome {
 func randOf(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0x6368616f73)) }
 
 func newTrial(seed uint64, trace io.Writer) *trial {
+	return newAdvisedTrial(seed, trace, adviceOf(seed))
+}
+
+func newAdvisedTrial(seed uint64, trace io.Writer, advice *rand.Rand) *trial {
 	r := randOf(seed)
 	t := &trial{
-		rand: r, counts: Counts{}, states: map[*world.Machine]*machineState{}, seen: map[string][]call.Revision{},
+		rand: r, advice: advice, counts: Counts{}, states: map[*world.Machine]*machineState{}, seen: map[string][]call.Revision{},
 		rosters: map[founding]view.Steward{}, harmed: map[replica]harm{}, emptied: map[replica]bool{},
 		leaderless: map[founding]time.Duration{}, destroyed: map[founding]bool{}, seated: map[replica]bool{},
 	}

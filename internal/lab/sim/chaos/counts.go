@@ -56,6 +56,7 @@ func (t *trial) tally() {
 		"extends":                      seen.Extends,
 		"modifies":                     seen.Modifies,
 		"reads":                        seen.Reads,
+		"advisory rejections":          seen.Advice,
 		"answers in doubt":             seen.Doubts,
 		"transfers":                    seen.Transfers,
 		"reclaims":                     seen.Reclaims,

@@ -47,6 +47,9 @@ func (t *trial) applyEdit(edit func(*topology.Topology)) bool {
 	if t.settles && next.Allows(plan.GrowthFeatures) {
 		placement.CopyCharges(old, next, t.LeadersBooks())
 	}
+	if t.drawAdvice(net, old.FeatureVersion()) {
+		next.Trial = net.Trial
+	}
 	t.propose(next)
 	t.later(t.between(time.Millisecond, 5*time.Second), func() { t.propose(next) })
 	return true

@@ -58,6 +58,7 @@ func (t *trial) drawTopology(features plan.Features) *topology.Topology {
 	if t.uses(tenants) && !t.uses(mixedReleases) {
 		t.drawTenants(net)
 	}
+	t.drawAdvice(net, features)
 	if t.uses(outages) {
 		net = t.drawInventory(net)
 	}

@@ -19,6 +19,7 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 	c.ops[t] = nil
 	c.settle(o, a.Waited)
 	c.checkOvertaken(o, a)
+	c.checkAdvice(o, a)
 	// Unavailable is also what an edge says of a change that is waiting on a stalled disk.
 	o.saved, o.void = o.process.savedBy(), a.Outcome != call.OK && a.Outcome != call.Unavailable
 	if a.Outcome == call.OK || a.Outcome == call.NotFound || a.Outcome == call.Ended {

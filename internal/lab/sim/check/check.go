@@ -35,6 +35,7 @@ type Counts struct {
 	Transfers, Reclaims, Fences, Drains, Breaks                          uint64
 	Joins, Fallbacks, Waits, Moves, Events                               uint64
 
+	Advice    uint64 // rejections that were advisory
 	Shrinks   uint64 // accounts of which a short deadline left only the long allowances
 	Restored  uint64 // reservations that a break had to keep
 	Undone    uint64 // ids with an answered change in a tail
@@ -47,6 +48,8 @@ type Counts struct {
 // Checker watches one world. The first violation halts it.
 type Checker struct {
 	Counts Counts
+	// Answers is a digest of all that callers were told and when, but for whether it was advice.
+	Answers uint64
 	// Blind, if set, says how much time has passed that nothing has shown a machine. Its process
 	// may then count a ttl, or show an expired reservation, by the time that it believes.
 	Blind func(*world.Machine) time.Duration
@@ -77,6 +80,7 @@ type edge struct {
 	processes    []*process // more than one while a clone runs beside its original
 	incarnations []*incarnation
 	sequences    map[uint64]call.Event // the events of every incarnation
+	classes      map[string][]string   // by id, all that it has been asked for in
 	origins      map[revisionOf]*origin
 	routes       map[string][]pastRoute     // by path
 	plans        []*plan.Plan               // all that its processes have had

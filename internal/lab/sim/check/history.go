@@ -155,6 +155,7 @@ func (c *Checker) Submitted(m *world.Machine, n Node, req call.Request) call.Tic
 	}
 	if req.Op != call.List && req.Op != call.ListEvents {
 		o.about, o.choices = o.in.reservation(req.ID), c.choicesOf(o)
+		o.edge.noteClass(o)
 		c.offer(o, o.about)
 	}
 	return ticket

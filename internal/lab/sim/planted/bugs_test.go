@@ -56,7 +56,7 @@ func (b *bug) caughtIn(out []byte) []byte {
 	return regexp.MustCompile(` (` + b.names() + `) at \d.*`).Find(out)
 }
 
-var bugs = slices.Concat(aloneBugs, pairBugs, ensureBugs, hintBugs, outageBugs, shortBugs, escrowBugs, recoveryBugs, witnessBugs, refoundingBugs, memberBugs,
+var bugs = slices.Concat(adviceBugs, aloneBugs, pairBugs, ensureBugs, hintBugs, outageBugs, shortBugs, escrowBugs, recoveryBugs, witnessBugs, refoundingBugs, memberBugs,
 	clockBugs, trafficBugs, combinedBugs, firstGuardBugs, copyBugs, trapBugs, tenantBugs, tailBugs, signingBugs)
 
 // withBugs alters the core so that one build holds every bug, each behind its name in the environment.
