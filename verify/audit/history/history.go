@@ -109,6 +109,7 @@ type Op struct {
 	Outcome      Outcome
 	Got          Reservation
 	Reason, Link string // of a rejection; for an error, Reason is its message
+	Advisory     bool   // the rejection is only advice
 	MayBeLive    bool   // the rejection says that an earlier attempt may be live
 	Garbled      bool   // Uncertain, with the code internal, which the API never gives
 	Limit        string // beside OverLimit

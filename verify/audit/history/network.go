@@ -32,6 +32,8 @@ type Network struct {
 	Tenants []Tenant
 	// Circuits are by link. If there are any, the cluster is given them as an inventory.
 	Circuits map[string]Circuit
+	// OnTrial has "all", the edges and the classes that have enforce: false.
+	OnTrial []string
 	// OwnerLimit is the most that an owner may hold on one link of an edge, or zero for no limit.
 	OwnerLimit Kbps
 }
@@ -172,7 +174,8 @@ func (n Network) Topology() ([]byte, error) {
 	}
 	type edge struct {
 		Edge
-		Paths map[string]any `json:"paths"`
+		Paths   map[string]any `json:"paths"`
+		Enforce *bool          `json:"enforce,omitempty"`
 	}
 	var edges []edge
 	for _, e := range n.Edges {
@@ -183,7 +186,7 @@ func (n Network) Topology() ([]byte, error) {
 				paths[name] = map[string][]string{"links": named(route...), "protect": named(protect...)}
 			}
 		}
-		edges = append(edges, edge{e, paths})
+		edges = append(edges, edge{e, paths, n.enforce(e.ID)})
 	}
 	file := map[string]any{"max_ttl": n.MaxTTL.String(), "lease": n.Lease.String()}
 	if n.Circuits == nil {
@@ -196,7 +199,15 @@ func (n Network) Topology() ([]byte, error) {
 		if n.Tiered {
 			classes = slices.Insert(classes, 1, map[string]string{"id": Middle})
 		}
+		for _, c := range classes {
+			if n.enforce(c["id"]) != nil {
+				c["enforce"] = "false"
+			}
+		}
 		file["classes"] = classes
+	}
+	if n.enforce("all") != nil {
+		file["enforce"] = false
 	}
 	if n.Tenants != nil {
 		file["tenants"], file["owner_limit"] = n.Tenants, n.OwnerLimit

@@ -127,7 +127,7 @@ func (c caller) read(op *history.Op, result *pb.Result, err error) {
 		}
 	case result.GetRejected() != nil:
 		op.Outcome, op.Reason, op.Link = history.Rejected, result.GetRejected().GetReason().String(), c.firstName(result.GetRejected().GetLink())
-		op.MayBeLive = result.GetRejected().GetEarlierMayBeLive()
+		op.MayBeLive, op.Advisory = result.GetRejected().GetEarlierMayBeLive(), result.GetRejected().GetAdvisory()
 		if op.Reason == history.OverLimit {
 			op.Limit = result.GetRejected().GetLimit().String()
 		}

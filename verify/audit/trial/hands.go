@@ -11,6 +11,7 @@ import (
 // handed are the trials whose scripts place reservations of their own.
 var handed = []Trial{
 	darkCabinets,
+	onTrial,
 	{Name: "stops", maxTTL: longTTL, byHand: true, Needs: []string{verdict.LastExpiries, verdict.CallsBehindWaits}, script: func(s *stage) {
 		s.ChainWaiting()
 		// Each edge's last reservations outlast the return of its slack, on a link where others want every kbps.

@@ -243,6 +243,7 @@ func Judge(r *history.Record, needs ...string) Verdict {
 	j.checkExits()
 	j.checkSureAdmits()
 	j.checkRejects()
+	j.checkAdvice()
 	j.checkLatency()
 	j.checkStalls()
 	j.checkAnswered()
