@@ -8,7 +8,6 @@ import (
 	"math"
 	"os"
 	"slices"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -22,7 +21,7 @@ import (
 func newCheckCommand() *cobra.Command {
 	var largestText string
 	var asJSON bool
-	var memoryMiB uint32
+	var memoryMiB, rate uint32
 	cmd := &cobra.Command{
 		Use:   "check FILE",
 		Short: "Validate a topology or a workload folder, and list its thin links",
@@ -33,8 +32,9 @@ and for how long a dark edge would keep its quota.
 Headroom promises to reject a request only if a link on its path is at least 95% reserved.
 On a thin link the last 5% is too small for every sharing edge to keep two of the largest
 requests in hand, so the promise holds only up to the fill shown. Above that fill a first try
-may be rejected with a time at which to try again. A thin link is never overbooked.`,
-		Example: "  headroom check topology.yaml --largest 50Mbps",
+may be rejected with a time at which to try again. A thin link is never overbooked.
+Those with less than ten of the largest requests for each sharer matter most, and are listed apart.`,
+		Example: "  headroom check topology.yaml --largest 50Mbps --rate 50000",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var largest unit.Kbps
@@ -44,7 +44,7 @@ may be rejected with a time at which to try again. A thin link is never overbook
 					return usagef("--largest: %w", err)
 				}
 			}
-			result, err := checkInput(args[0], largest, int64(memoryMiB)<<20)
+			result, err := checkInput(args[0], largest, int64(memoryMiB)<<20, topology.ReserveRate(rate))
 			if asJSON {
 				return errors.Join(err, printJSON(cmd.OutOrStdout(), result))
 			}
@@ -57,6 +57,7 @@ may be rejected with a time at which to try again. A thin link is never overbook
 	cmd.Flags().StringVar(&largestText, "largest", "",
 		"the largest request that clients make (default "+topology.FormatCapacity(topology.DefaultLargestRequest)+", or the trace's largest)")
 	cmd.Flags().Uint32Var(&memoryMiB, "memory", 4096, "the `MiB` of memory that each node has")
+	cmd.Flags().Uint32Var(&rate, "rate", 0, "the `reserves` a second that you expect over all edges at the peak (default 250 for each edge)")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON, also for a bad file")
 	return cmd
 }
@@ -73,18 +74,19 @@ type checkProblem struct {
 }
 
 type checkSummary struct {
-	Edges    int            `json:"edges"`
-	Regions  int            `json:"regions"`
-	Links    int            `json:"links"`
-	Paths    int            `json:"paths"`
-	Stewards int            `json:"steward_machines"`
-	Advised  int            `json:"steward_machines_advised"`
-	Neediest string         `json:"neediest_node"`
-	Memory   int64          `json:"neediest_node_mib"` // before it holds any reservation
-	Workload *checkWorkload `json:"workload,omitempty"`
-	Largest  unit.Kbps      `json:"largest_request_kbps"`
-	Thin     []checkThin    `json:"thin_links"` // The thinnest comes first.
-	Trial    string         `json:"trial_warning,omitempty"`
+	Edges    int                  `json:"edges"`
+	Regions  int                  `json:"regions"`
+	Links    int                  `json:"links"`
+	Paths    int                  `json:"paths"`
+	Stewards int                  `json:"steward_machines"`
+	Advised  int                  `json:"steward_machines_advised"`
+	Rate     topology.ReserveRate `json:"reserves_a_second"` // The advice is for this.
+	Neediest string               `json:"neediest_node"`
+	Memory   int64                `json:"neediest_node_mib"` // before it holds any reservation
+	Workload *checkWorkload       `json:"workload,omitempty"`
+	Largest  unit.Kbps            `json:"largest_request_kbps"`
+	Thin     []checkThin          `json:"thin_links"` // The thinnest comes first.
+	Trial    string               `json:"trial_warning,omitempty"`
 
 	spread string
 	freeze string
@@ -103,9 +105,10 @@ type checkThin struct {
 	Capacity unit.Kbps `json:"capacity_kbps"`
 	Sharers  int       `json:"sharers"`
 	Fill     float64   `json:"promise_holds_up_to"`
+	Severe   bool      `json:"severe"`
 }
 
-func checkInput(path string, largest unit.Kbps, memory int64) (checkResult, error) {
+func checkInput(path string, largest unit.Kbps, memory int64, rate topology.ReserveRate) (checkResult, error) {
 	t, w, err := loadForCheck(path)
 	if err != nil {
 		return checkResult{Problems: checkProblems(path, err)}, err
@@ -116,7 +119,8 @@ func checkInput(path string, largest unit.Kbps, memory int64) (checkResult, erro
 		return checkResult{Problems: checkProblems(path, err)}, err
 	}
 	s := &checkSummary{Edges: len(t.Edges), Regions: len(t.Regions()), Links: len(t.Links), Thin: []checkThin{}}
-	s.Stewards, s.Advised = len(t.Stewards), topology.StewardMachinesFor(len(t.Edges))
+	s.Rate = cmp.Or(rate, topology.UsualRate*topology.ReserveRate(len(t.Edges)))
+	s.Stewards, s.Advised = len(t.Stewards), topology.StewardMachinesFor(len(t.Edges), s.Rate/topology.ReserveRate(len(t.Edges)))
 	s.Neediest, s.Memory, s.spread = neediest.Name, placement.MiB(needs), spreadAdvice(t)+takeoverAdvice(t)
 	s.freeze, s.Trial = freezeAdvice(t), topology.TrialWarning(t.Trial)
 	s.naming = t.CheckNewNames(nil)
@@ -131,7 +135,7 @@ func checkInput(path string, largest unit.Kbps, memory int64) (checkResult, erro
 	for _, thin := range t.ThinLinks(s.Largest) {
 		l := t.Links[thin.Link]
 		// The fill is rounded down, so that the figure shown is itself a promise.
-		s.Thin = append(s.Thin, checkThin{l.ID, l.Capacity, thin.Sharers, math.Floor(thin.Fill*1000+1e-9) / 1000})
+		s.Thin = append(s.Thin, checkThin{l.ID, l.Capacity, thin.Sharers, math.Floor(thin.Fill*1000+1e-9) / 1000, thin.Severe})
 	}
 	slices.SortStableFunc(s.Thin, func(a, b checkThin) int { return cmp.Compare(a.Fill, b.Fill) })
 	return checkResult{Valid: true, checkSummary: s}, nil
@@ -179,16 +183,5 @@ func (s *checkSummary) print(out io.Writer, path string) error {
 		fmt.Fprintf(out, "Warning: %v.\n", s.naming)
 	}
 	s.printStewards(out)
-	largest := topology.FormatCapacity(s.Largest)
-	if len(s.Thin) == 0 {
-		_, err := fmt.Fprintf(out, "No link is thin for requests of up to %s.\n", largest)
-		return err
-	}
-	fmt.Fprintf(out, "Thin links for requests of up to %s: %d.\n\n", largest, len(s.Thin))
-	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "LINK\tCAPACITY\tSHARERS\tPROMISE HOLDS UP TO")
-	for _, l := range s.Thin {
-		fmt.Fprintf(table, "%s\t%s\t%d\t%.1f%%\n", l.ID, topology.FormatCapacity(l.Capacity), l.Sharers, 100*l.Fill)
-	}
-	return table.Flush()
+	return s.printThin(out)
 }

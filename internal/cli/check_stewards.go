@@ -16,7 +16,7 @@ func (s *checkSummary) printStewards(out io.Writer) {
 	case s.Stewards == 0 && s.Advised > 0:
 		fmt.Fprintf(out, "Past %d edges, an edge that leads a steward answers too slowly. List %d machines of four cores under 'stewards'.\n", topology.MostEdgesHosting, s.Advised)
 	case s.Stewards < s.Advised:
-		fmt.Fprintf(out, "Steward machines: %d. At 250 reserves a second on each edge, this network needs %d of four cores.\n", s.Stewards, s.Advised)
+		fmt.Fprintf(out, "Steward machines: %d. At %.0f reserves a second, this network needs %d of four cores.\n", s.Stewards, s.Rate, s.Advised)
 	case s.Stewards > 0:
 		fmt.Fprintf(out, "Steward machines: %d.\n", s.Stewards)
 	}

@@ -48,3 +48,11 @@ func TestCheckRefusesWhatDoesNotFitInMemory(t *testing.T) {
 		t.Errorf("exit %d:\n%s", code, errs)
 	}
 }
+
+func TestCheckAdvisesMachinesForTheExpectedRate(t *testing.T) {
+	for rate, want := range map[string]int{"0": 16, "100000": 16, "50000": 13, "800000": 32, "1": 8} {
+		if out, errs, code := runCheck(t, fleetText(400, ""), "--rate", rate); code != 0 || !strings.Contains(out, fmt.Sprintf("List %d machines", want)) {
+			t.Errorf("at %s a second, exit %d, and no advice of %d in:\n%s%s", rate, code, want, out, errs)
+		}
+	}
+}

@@ -69,3 +69,13 @@ func TestScenarioWritesAFolderThatCheckAccepts(t *testing.T) {
 		t.Errorf("got %s, %v", &out, err)
 	}
 }
+
+func TestCheckSinglesOutTheThinLinksThatMatter(t *testing.T) {
+	for largest, severe := range map[string]bool{"50Mbps": false, "51Mbps": true} { // Each of narrow's sharers has 500 Mbps.
+		out, _, _ := runCheck(t, thinTopology, "--largest", largest)
+		asJSON, _, _ := runCheck(t, thinTopology, "--largest", largest, "--json")
+		if strings.Contains(out, "Widen them first") != severe || strings.Contains(asJSON, `"severe": true`) != severe || !strings.Contains(out, "narrow") {
+			t.Errorf("for %s:\n%s%s", largest, out, asJSON)
+		}
+	}
+}

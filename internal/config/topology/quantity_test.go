@@ -68,7 +68,7 @@ func TestThinLinks(t *testing.T) {
 	}
 	topo.Edges[0].Paths[1].Links = []unit.LinkID{3}
 	thin := topo.ThinLinks(DefaultLargestRequest)
-	if len(thin) != 2 || thin[0] != (ThinLink{1, 4, 0.9}) || thin[1] != (ThinLink{2, 4, 0}) {
+	if len(thin) != 2 || thin[0] != (ThinLink{1, 4, 0.9, false}) || thin[1] != (ThinLink{2, 4, 0, true}) {
 		t.Errorf("got %v", thin)
 	}
 	if thin := topo.ThinLinks(64); len(thin) != 0 {

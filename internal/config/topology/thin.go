@@ -12,12 +12,16 @@ const DefaultLargestRequest = 25 * unit.Mbps
 // and one to cover the time that a refill takes.
 const requestsInHand = 2
 
+// severeBelow parts the thin links that reject well before they are full from those that seldom do.
+const severeBelow = 10
+
 // ThinLink is a link whose last 5% is too small for every sharer to keep large requests in hand.
 // Deciding locally, an edge may then reject a request while the link is under 95% reserved.
 type ThinLink struct {
 	Link    unit.LinkID
 	Sharers int
 	Fill    float64 // The promise holds up to this fill, which is at least 0 and under PromisedFill.
+	Severe  bool    // It has less than severeBelow of the largest requests for each sharer.
 }
 
 // IsThin reports whether a link is thin for requests of up to the given size.
@@ -32,7 +36,7 @@ func (t *Topology) ThinLinks(largest unit.Kbps) []ThinLink {
 		capacity, n := t.Links[i].Capacity, len(sharers)
 		if IsThin(capacity, n, largest) {
 			fill := float64(max(0, capacity-inHand(n, largest))) / float64(capacity)
-			thin = append(thin, ThinLink{Link: unit.LinkID(i), Sharers: n, Fill: fill})
+			thin = append(thin, ThinLink{Link: unit.LinkID(i), Sharers: n, Fill: fill, Severe: capacity < severeBelow*largest*unit.Kbps(n)})
 		}
 	}
 	return thin

@@ -78,7 +78,7 @@ func (o *Options) AddFlags(f *pflag.FlagSet) {
 func (o Options) withDefaults(k kind) Options {
 	o.Edges = cmp.Or(o.Edges, defaultEdges)
 	o.Links = cmp.Or(o.Links, linksPerEdge*o.Edges)
-	o.Stewards = max(0, cmp.Or(o.Stewards, topology.StewardMachinesFor(o.Edges)))
+	o.Stewards = max(0, cmp.Or(o.Stewards, topology.StewardMachinesFor(o.Edges, topology.UsualRate)))
 	perEdge := 125 * (1 + min(1, max(0, float64(o.Edges-400)/600)))
 	o.Rate = cmp.Or(o.Rate, perEdge*float64(o.Edges))
 	o.Duration = cmp.Or(o.Duration, k.duration, 30*time.Second)
