@@ -102,6 +102,7 @@ An entry that is **superseded** describes a design that is gone. One that is **p
 - [False rejects on maps like real ones](real-maps.md)
 - [What is left to deal](what-is-left-to-deal.md)
 - [Fewer asks cost false rejects](fewer-asks.md)
+- [Placing links by their expected load gains nothing](placing-links-by-load.md)
 - [Cover against surges and elections](cover.md)
 - [Bursts and mass releases](sudden-changes.md)
 - [Behind a slow steward](slow-stewards.md)
