@@ -35,6 +35,7 @@ An entry that is **superseded** describes a design that is gone. One that is **p
 
 ### Recovery
 
+- [A standby](standby.md)
 - [Going on alone](going-on-alone.md)
 - [Models for deciding alone](models-for-deciding-alone.md)
 - [A short horizon](a-short-horizon.md)
