@@ -58,11 +58,11 @@ type box struct {
 	process *os.Process
 	orders  io.Writer
 	answers chan report
+	unread  chan report
 	ended   chan struct{}
 
 	mu      sync.Mutex
 	reports []report
-	read    int // So many have been expected.
 }
 
 func startBox(t *testing.T, l language, s settings) *box {
@@ -75,7 +75,7 @@ func startBox(t *testing.T, l language, s settings) *box {
 	rig.Check(t, err)
 	output, err := cmd.StdoutPipe()
 	rig.Check(t, cmp.Or(err, cmd.Start()))
-	b := &box{t: t, id: s.ID, process: cmd.Process, orders: orders, answers: make(chan report, 1), ended: make(chan struct{})}
+	b := &box{t: t, id: s.ID, process: cmd.Process, orders: orders, answers: make(chan report, 1), unread: make(chan report, 1000), ended: make(chan struct{})}
 	go func() {
 		defer close(b.ended)
 		for lines := json.NewDecoder(output); ; {
@@ -100,6 +100,7 @@ func (b *box) note(r report) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.reports = append(b.reports, r)
+	b.unread <- r
 }
 
 func (b *box) history() []report {
@@ -141,11 +142,13 @@ func (b *box) call(method, request string) string {
 // await returns the next report.
 func (b *box) await() report {
 	b.t.Helper()
-	rig.Eventually(b.t, func() error {
-		return rig.Unless(len(b.history()) > b.read, "it has reported no more than %v", b.history())
-	})
-	b.read++
-	return b.history()[b.read-1]
+	select {
+	case r := <-b.unread:
+		return r
+	case <-time.After(rig.Hung):
+		b.t.Fatalf("it has reported no more than %q", b.history())
+		return report{}
+	}
 }
 
 // expect fails unless the next reports are just these. Each may list several, with a "|" between them. It returns the last.
@@ -153,7 +156,7 @@ func (b *box) expect(want ...string) (r report) {
 	b.t.Helper()
 	for _, next := range want {
 		if r = b.await(); !slices.Contains(strings.Split(next, "|"), r.String()) {
-			b.t.Fatalf("report %d of %q is not %q", b.read, b.history(), next)
+			b.t.Fatalf("in %q, it reported %q in place of %q", b.history(), r, next)
 		}
 	}
 	return r
@@ -163,7 +166,7 @@ func (b *box) expect(want ...string) (r report) {
 func (b *box) expectNothing(d time.Duration) {
 	b.t.Helper()
 	time.Sleep(d)
-	if all := b.history(); len(all) > b.read {
-		b.t.Fatalf("after %q it reported %q", all[:b.read], all[b.read:])
+	if len(b.unread) > 0 {
+		b.t.Fatalf("in %q, the last %d were not expected", b.history(), len(b.unread))
 	}
 }
