@@ -67,7 +67,7 @@ func (t *trial) readCounters() {
 	for _, r := range rates {
 		c.Rates = append(c.Rates, byClass(r, 1))
 	}
-	edges, machines := t.res.PerEdge[:t.res.Edges], t.res.PerEdge[t.res.Edges:]
+	edges, machines := t.res.PerEdge[:t.res.Edges], t.res.PerEdge[t.res.Edges:t.res.Edges+t.stewardMachines()]
 	c.Median, c.Busiest = rankLoads(edges, 0.5), rankLoads(edges, 1)
 	c.Timings, c.Refills = allTimings.summary(), refills.summary()
 	if len(machines) > 0 {

@@ -12,6 +12,16 @@ import (
 // pairingTime is how long the halves of a pair may take, after a fault, to be paired again.
 const pairingTime = backupCatchUp
 
+// stewardMachines counts those. They come after the edges, and before the standbys.
+func (t *trial) stewardMachines() (count int) {
+	for _, e := range t.net.Edges {
+		if e.StewardMachine {
+			count++
+		}
+	}
+	return count
+}
+
 // joinPairs lets a half's lost disk or fence excuse its edge only if the two may not have been paired.
 func (h *history) joinPairs(net *record.Network) {
 	for i := range net.Edges {

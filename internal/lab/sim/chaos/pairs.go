@@ -342,11 +342,13 @@ func (t *trial) takeTurns() {
 		t.hot = edge
 		t.Run(t.between(time.Millisecond, 300*time.Millisecond))
 		leader, other, _ := t.pairOf(edge)
-		if !t.homeOutlives(leader) || !t.InOrder(leader.ID) || !t.InOrder(other.ID) {
+		if t.Check.Violation() != nil || !t.homeOutlives(leader) || !t.InOrder(leader.ID) || !t.InOrder(other.ID) {
 			break
 		}
-		mend := t.failLeader(leader)
-		if !t.Await(bareMajorityPatience, eager, func() bool { v := t.Check.View(other); return v.Pair != nil && v.Pair.Leads }) {
+		starts, mend := leader.Starts, t.failLeader(leader)
+		leads := func(m *world.Machine) bool { v := t.Check.View(m).Pair; return v != nil && v.Leads }
+		served := func() bool { return leads(other) || leader.Starts > starts && leads(leader) } // An earlier fault may have a start pending.
+		if !t.Await(bareMajorityPatience, eager, served) {
 			t.Check.Fail(check.Stuck, "%v has not taken over: it waits for %s", other, t.Waiting(other.ID))
 		}
 		t.audit(other)

@@ -149,6 +149,7 @@ func (p *player) build(w *workload.Workload) error {
 		Answered:   func(_ *world.Machine, t call.Ticket, a *call.Answer) { p.answered(t, a) },
 	})
 	p.Net.Hop, p.Net.Ordered = jittered(hop), true
+	p.Net.Beside = func(from, to unit.NodeID) bool { return p.plan.EdgeOf(from) == p.plan.EdgeOf(to) }
 	for range p.plan.Nodes {
 		p.Add()
 	}

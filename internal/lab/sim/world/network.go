@@ -14,6 +14,8 @@ import (
 // Network carries messages between machines. Its settings may change at any time.
 type Network struct {
 	Hop Span // one way
+	// Beside, if set, reports whether two nodes share a site. Their messages then take SiteHop.
+	Beside func(from, to unit.NodeID) bool
 	// Ordered keeps the messages of each pair in order, as a connection does.
 	Ordered bool
 	// Encode passes every message through its wire encoding.
@@ -33,6 +35,9 @@ type Network struct {
 	world    *World
 	replaced bool // some node has had two machines
 }
+
+// SiteHop is one way through a switch.
+var SiteHop = Span{Min: 50 * time.Microsecond, Max: 100 * time.Microsecond}
 
 // selfHop is how long a node's message to itself takes.
 const selfHop = 5 * time.Microsecond
@@ -90,7 +95,11 @@ func (n *Network) carry(from *Machine, to unit.NodeID, m wire.Message) {
 		n.Lost++
 		return
 	}
-	at = max(at, from.ConnectsAt, target.ConnectsAt) + n.Hop.Draw(w.Rand) + from.Lag + target.LagIn
+	hop := n.Hop
+	if n.Beside != nil && n.Beside(from.ID, to) {
+		hop = SiteHop
+	}
+	at = max(at, from.ConnectsAt, target.ConnectsAt) + hop.Draw(w.Rand) + from.Lag + target.LagIn
 	if n.Ordered {
 		if missing := int(to) + 1 - len(from.lastArrival); missing > 0 {
 			from.lastArrival = append(from.lastArrival, make([]time.Duration, missing)...)
