@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -36,12 +38,25 @@ func TestAnOperatorCanRehearseAPowerLossInACut(t *testing.T) {
 
 func TestARestartBySIGUSR2NeedsNoOtherNode(t *testing.T) {
 	t.Parallel()
+	check(t, restartWithoutOthers(t, "", syscall.SIGUSR2))
+}
+
+func TestATrustedEdgeThatIsStoppedWhileCutOffNeedsNoOtherNode(t *testing.T) {
+	t.Parallel()
+	err := restartWithoutOthers(t, "trust_disk: true\n", syscall.SIGTERM)
+	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 4 {
+		t.Errorf("its stop must say that the folder is to be kept, and gives %v", err)
+	}
+}
+
+// restartWithoutOthers demands that the edge admits afterwards, and returns how its first process has exited.
+func restartWithoutOthers(t *testing.T, settings string, by syscall.Signal) (exit error) {
 	var keys []string
 	for _, n := range spareAddresses(t, 3) {
 		keys = append(keys, fmt.Sprintf("peer: %q, api: %q", n.PeerAddr, n.APIAddr))
 	}
 	dir := t.TempDir()
-	succeeds(t, "init", "--dir", dir, "--topology", writeFile(t, oneLink(keys...)))
+	succeeds(t, "init", "--dir", dir, "--topology", writeFile(t, settings+oneLink(keys...)))
 	folder := func(i int) string { return filepath.Join(dir, "nodes", fmt.Sprint("e", i)) }
 	edge, address := startEdge(t, folder(0))
 	first, _ := startEdge(t, folder(1))
@@ -55,8 +70,9 @@ func TestARestartBySIGUSR2NeedsNoOtherNode(t *testing.T) {
 		_ = other.stop(syscall.SIGKILL) // That is its exit status.
 	}
 
-	check(t, edge.stop(syscall.SIGUSR2))
+	exit = edge.stop(by)
 	_, address = startEdge(t, folder(0))
 	check(t, reserve("before"))
 	check(t, reserve("after"))
+	return exit
 }

@@ -29,7 +29,7 @@ const (
 
 // certain lists the cases whose bug takes no race and no timing. If one of the others holds, that is only logged.
 var certain = []string{
-	"kb1-power-loss-ends-sessions", "power-loss-with-class-limit", "kh6-restart-while-cut-off", "trusted-disk-goes-back-in-a-cut",
+	"kb1-power-loss-ends-sessions", "power-loss-with-class-limit", "trusted-disk-goes-back-in-a-cut",
 }
 
 // scriptOf finds a case, which takes the program's path and makes its own namespaces.

@@ -51,6 +51,14 @@ func (r *Runner) Close(by unit.Mono) {
 	r.ended = cmp.Or(r.ended, view.Closed)
 }
 
+// CallStewards has each steward asked for a statement, and reports whether there is a run to ask.
+func (r *Runner) CallStewards() bool {
+	if r.edge != nil {
+		r.edge.quota.ReportCondition()
+	}
+	return r.edge != nil
+}
+
 // RunEnded reports whether the run is closed or superseded, so that nothing can change it any more.
 func (r *Runner) RunEnded() bool { return r.ended != "" }
 

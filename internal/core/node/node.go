@@ -72,8 +72,9 @@ type Node struct {
 	rest       rest
 	reach      reach
 	stopping   bool
-	alone      bool      // The whole cluster is stopping.
-	leavesOpen bool      // See LeaveLogOpen.
+	alone      bool // The whole cluster is stopping.
+	leavesOpen bool // See LeaveLogOpen.
+	call       callOut
 	closing    bool      // The stop has waited for the stewards.
 	stopAt     unit.Mono // A stopping node closes its run by then, whether or not it still leads.
 
@@ -170,6 +171,7 @@ func (n *Node) Take(t call.Ticket, r *call.Request) (kept bool) {
 // Receive takes a message from another node, or from this one.
 func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 	n.rest.note(kindOfMessage(m))
+	n.hearCallOut(from, m)
 	edge := n.halves.hear(from, m)
 	switch m := n.heed(from, m).(type) {
 	case nil:

@@ -36,6 +36,7 @@ func (n *Node) Stop() {
 		n.stopping, n.stopAt = true, n.clock.Mono().Add(handOverPatience)
 		if n.edge != nil {
 			n.edge.Leave(n.leavesOpen)
+			n.callOut()
 		}
 		n.host.Leave()
 		n.keeper.Leave()
@@ -50,7 +51,7 @@ func (n *Node) LeaveLogOpen() {
 	n.leavesOpen = n.edge != nil && !n.stopping && n.marked && n.Plan().Allows(plan.GrowthFeatures) && !n.edge.CanHandOver()
 }
 
-// LeavesLogOpen reports whether LeaveLogOpen has taken effect.
+// LeavesLogOpen reports whether LeaveLogOpen has taken effect, or the stop has found the edge cut off.
 func (n *Node) LeavesLogOpen() bool { return n.leavesOpen }
 
 // StopAlone is Stop for when the whole cluster is stopping. It closes the run at once, and the
@@ -67,7 +68,9 @@ func (n *Node) Stopped() bool {
 
 // Unbacked returns an edge.ErrUnbacked if a stop may leave this node's disk with the only copy of a log or of older events, its own or another's, or with a vote that a steward needs.
 func (n *Node) Unbacked() error {
-	if n.leavesOpen {
+	if n.leavesOpen && n.call.unanswered {
+		return errLeftOpen
+	} else if n.leavesOpen {
 		return nil
 	}
 	if n.Plan().Nodes[n.self].State == plan.Retired { // Nothing of its own is live, and retiring has waited for its copies.
@@ -101,13 +104,14 @@ func (n *Node) stop() unit.Mono {
 	if !n.stopping {
 		return unit.Never
 	}
-	if n.clock.Mono() < n.stopAt && (!n.host.HandedOver() || !n.host.Spared() || n.keeper.Calling() || n.edge != nil && n.edge.Needed()) {
+	if n.clock.Mono() < n.stopAt && (!n.host.HandedOver() || !n.host.Spared() || n.keeper.Calling() || n.call.unanswered || n.edge != nil && n.edge.Needed()) {
 		return n.stopAt
 	}
 	if until := n.stopAt.Add(rejoinPatience); n.clock.Mono() < until && !n.closing && !n.alone && (n.host.Replacing() || n.shelf.Lending()) {
 		return until
 	}
 	if !n.closing {
+		n.leavesOpen = n.leavesOpen || n.call.unanswered
 		n.neededBy = n.host.Indispensable()
 		n.warnOfMove()
 	}

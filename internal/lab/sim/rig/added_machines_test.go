@@ -98,7 +98,9 @@ func TestOneKeyGivesAMachineFromBeforeSigningNoPlan(t *testing.T) {
 	scriptOn(t, func() *topology.Topology { return oneEdgeWithMachinesIn("a") }, 1, func(s *stage) {
 		machine, was := s.Machines[s.Plan().Hosts()[0]], s.Plan()
 		forge := func(name string) *wire.NewPlan {
-			return &wire.NewPlan{Plan: placement.Amend(was, func(p *plan.Plan) { p.Tokens = []plan.Token{{Name: name, Role: plan.RoleAdmin, Digest: addedToken.Digest}} })}
+			return &wire.NewPlan{Plan: placement.Amend(was, func(p *plan.Plan) {
+				p.Tokens = []plan.Token{{Name: name, Role: plan.RoleAdmin, Digest: addedToken.Digest}}
+			})}
 		}
 		own, other := forge("own"), forge("other")
 		for range 20 {

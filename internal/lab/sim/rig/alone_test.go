@@ -245,7 +245,11 @@ func TestAClosedLogNeverGoesOnAloneButARestartLeavesItOpen(t *testing.T) {
 		c.StartOn(c.m)
 		c.Run(10 * time.Millisecond)
 		c.expectToDecide()
-		c.stop(c.id)
+		c.HealAll()
+		c.sever([]unit.NodeID{c.id}, slices.DeleteFunc(c.Others(c.id), func(id unit.NodeID) bool { return id == c.Plan().Nodes[c.id].Backups[0] }))
+		c.Run(time.Second) // One backup answers, so the stop closes the log, and no steward takes its slack.
+		c.stopAndExpect(false)
+		c.cutOff()
 		c.StartOn(c.m)
 		c.Run(2 * aloneWithin)
 		c.expectToWait()

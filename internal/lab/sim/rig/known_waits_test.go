@@ -137,13 +137,15 @@ func TestKnownIssueTwoOfThreeThatAreMovedAtOnceNeedAttest(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAnEdgeThatIsRestartedCleanlyWhileCutOffAdmitsNothing(t *testing.T) {
+// It could not know of the cut, and its stewards have taken its slack back.
+func TestKnownIssueAnEdgeThatIsCutOffAfterACleanStopAdmitsNothing(t *testing.T) {
 	knownIssue(t, eveningNetwork(plan.TrustAlways)(), func(s *stage) bool {
 		edge := s.outsider()
-		s.stock(edge, 10)
+		s.stock(edge, 10)()
 		s.stop(edge)
+		s.Isolate([]unit.NodeID{edge})
 		s.Start(edge)
-		s.Run(2 * time.Second)
+		s.Run(3 * time.Second)
 		return s.ask(edge, s.request("out", unit.Mbps, time.Minute)).Outcome != call.OK
 	})
 }

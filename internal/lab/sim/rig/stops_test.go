@@ -109,8 +109,9 @@ func TestAnEdgeThatIsStoppedWhileCutOffCanBeRebootedWithoutAFence(t *testing.T) 
 	})
 }
 
+// A trusted disk would keep its log open: see stopped_cut_off_test.go.
 func TestAnEdgeThatIsStoppedWhileCutOffCanBeMovedAndItsOriginalStaysIdle(t *testing.T) {
-	evening(t, plan.TrustAlways, func(s *stage) {
+	evening(t, plan.TrustNever, func(s *stage) {
 		edge := s.outsider()
 		ids := s.viewers(edge, 5)
 		heal := s.stock(edge, 10)
