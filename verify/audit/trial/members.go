@@ -18,11 +18,15 @@ var bare = []Trial{
 			s.wait(pastHorizon - 2)
 		}
 	}},
-	{Name: "trio", edges: 3, Needs: []string{verdict.StaleMajorities, verdict.OriginalAdmits}, script: func(s *stage) {
+	{Name: "trio", edges: 3, Needs: []string{verdict.StaleMajorities}, script: func(s *stage) {
 		s.staleMajority("rollback")
 		s.wait(pastHorizon + 2)
 		s.clone(s.Leader("tight"), 6)
 		s.wait(pastHorizon)
+	}},
+	// In that trial the original's horizon can pass while its clone is set up. Here it outlasts the trial, so the original can always admit.
+	{Name: "trio-clone", edges: 3, maxTTL: longTTL, Needs: []string{verdict.Supersessions, verdict.OriginalAdmits, verdict.FrozenWindows}, script: func(s *stage) {
+		s.cloneAndRecover(s.Leader("tight"))
 	}},
 	{Name: "blackouts", trusted: true, keeps: true, Needs: []string{verdict.BareMajorities, verdict.StaleMajorities}, script: func(s *stage) {
 		// Three members come back on trusted disks, and go on without the other two, with no command.

@@ -110,10 +110,7 @@ var started = []Trial{
 	}},
 	{Name: "clones", maxTTL: longTTL, trusted: true, Needs: []string{verdict.Supersessions, verdict.OriginalAdmits, verdict.FrozenWindows}, script: func(s *stage) {
 		for _, edge := range []string{"south-1", "west-2"} {
-			s.clone(edge, 6)
-			s.wait(7) // the original exits, and what it admitted expires
-			s.keepFence(edge)
-			s.wait(settle)
+			s.cloneAndRecover(edge)
 		}
 	}},
 }
@@ -185,6 +182,13 @@ func (s *stage) keepFence(target string, flags ...string) {
 		f.Label = "keep with " + flags[0]
 	}
 	s.operate(f, append([]string{"fence", "end", target, "--keep-restored", "--yes"}, s.neverAgain(flags...)...)...)
+}
+
+func (s *stage) cloneAndRecover(edge string) {
+	s.clone(edge, 6)
+	s.wait(7) // the original exits, and what it admitted expires
+	s.keepFence(edge)
+	s.wait(settle)
 }
 
 // clone fails an edge over to a copy of its disk at new addresses. The original goes on unheard for
