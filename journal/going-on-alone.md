@@ -108,7 +108,7 @@ Power losses and crashes at each moment of a start and of a heal, many reboots i
 
 ## What stays
 
-- A reboot by `reboot` closes the log, so that edge still waits for home. A close is what lets its folder move.
+- A reboot by `reboot` closes the log, so that edge still waits for home, [unless it was cut off at its stop](bugs/a-clean-stop-ended-going-on-alone.md). A close is what lets its folder move.
 - If the process crashes before anything has measured the downtime, the logged quota is gone until a check-in.
 - A freeze of both clocks while the edge is cut off, followed by a power loss, can lengthen a lease by the freeze.
 - The battery clock has not been read on real hardware. Under `headroom up` the machine's wall clock stands in for it.

@@ -197,3 +197,16 @@ The order does not hold through either, and nothing is overbooked. We looked for
 | End the viewers early | That breaks promise 2. |
 
 These were weighed on paper. What the operator can do is end the important edges' fences first.
+
+**The first row's reason was wrong.** Expiries are spread out, so viewers that are refused now free room at about the pace at which calls run out.
+We measured the best that giving way could do, by having just enough viewers stop renewing at once, the earliest first. These are three seeds of the known issue's histories, begun half a ttl later.
+
+| History | Calls that last now | If viewers give way | Viewers that last now | If they give way |
+| --- | --- | --- | --- | --- |
+| `fence end` for the viewers' edge only | 8 of 40 | 36, 39, 39 | 50 | 17 |
+| The calls' edge breaks again | 0 of 15 | 3, 6, 8 | 9 | 0 |
+
+It is still not built, for another reason. In the first history the calls have the same 10% of the link with the order as without it, so the order takes nothing from them: their own fence does.
+After the order the viewers' edge is as healthy as one that never broke, and a healthy edge does not pay for a neighbour's fence. To have it give way would end 33 sessions to book 32 calls a second time, which one more `fence end` does for nothing.
+
+If that rule is ever given up, a steward could add each edge's unrenewed classes to its census, as if they were stranded. Two things would then need care. A call that lacks room on two links would have viewers give way on one in vain, unless its edge bounds the claim by the other, as moves do. And the audit forbids giving way on a link that has not lost room.

@@ -41,7 +41,7 @@ Such a claim is now latent, and not dropped. It holds at once whenever the slack
 
 The whole audit ran again on 6d1dc680, on a machine that ran nothing else. Its 20 million calls had no wrong answer, and six trials missed 5 ms. **It still exited with 1,** because in `trio` a cloned edge's original admitted nothing before it stopped, which left that trial without one kind of evidence.
 
-Three of 10,000 seeds from 340,000,000 failed on that commit, and they fail on 993f0699 too. **None has been diagnosed,** and none has a test yet.
+Three of 10,000 seeds from 340,000,000 failed on that commit, and they fail on 993f0699 too. They were diagnosed later: the first was [a fault of the checker](bugs/an-old-disks-lone-run-ranked-inside-a-copy.md), and the others were faults of the product, [with allowances](bugs/a-long-request-lost-one-while-it-waited-for-the-other.md) and [with an old plan](bugs/a-jury-of-one-believed-nobody.md).
 
 | Seed | Failure | What the trace shows |
 | --- | --- | --- |

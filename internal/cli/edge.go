@@ -20,6 +20,7 @@ func newEdgeCommand() *cobra.Command {
 		Short: "Run one node of a cluster on this machine",
 		Long: `Run one node from the folder that 'headroom init' made for it, until SIGINT or SIGTERM.
 It then hands over the stewards that it leads, closes its log, and exits. SIGHUP is ignored.
+An edge with a trusted disk leaves its log open if it is cut off, so that its next start can go on alone.
 SIGUSR2 is for a restart on the same machine: the log then stays open, so the next start needs no other node.
 It exits with 3 if it is started after it was retired, or if a later start of the same edge has taken its place.
 It exits with 4 if it has stopped but its folder may hold the only copy of a log: keep it then.

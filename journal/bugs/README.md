@@ -79,6 +79,7 @@ A story is listed once, under the subject of its title.
 
 - [A cut-off edge hands back what its clients release](cut-off-edge-returns-slack.md)
 - [A link was called full after a quiet release](a-link-was-called-full-after-a-quiet-release.md)
+- [A long request lost its quota while it waited for allowance, and the reverse](a-long-request-lost-one-while-it-waited-for-the-other.md)
 - [A lost recall leaves an edge standing still](lost-recall.md)
 - [A new leader called a link with room full](election-called-a-link-with-room-full.md)
 - [A new link was called full because its number was a removed link's](a-reused-number-was-called-full.md)
@@ -191,6 +192,7 @@ A story is listed once, under the subject of its title.
 - [On a disk that something else had filled, the logs gave their spares to nobody](spares-given-to-nobody.md)
 - [One dropped sync passed for a torn end](one-dropped-sync-passed-for-a-torn-end.md)
 - [One flipped bit discarded sound admits](one-flipped-bit-discarded-sound-admits.md)
+- [Rebooting a cabinet that was cut off made it answer nothing](a-clean-stop-ended-going-on-alone.md)
 - [Replacing disks in turn lost everything](close-on-stale-word.md)
 - [Sessions lapse on a link that drained while its edge was cut off](a-cut-before-a-power-loss.md)
 - [Seven power losses fence off an almost empty link (open)](many-power-losses-fill-an-empty-link.md)
@@ -358,6 +360,7 @@ A story is listed once, under the subject of its title.
 - [A fleet lost steward machines that all moved at once](a-fleet-loses-machines-that-all-move.md)
 - [A founder of a fresh cluster was discarded](late-founder-is-discarded.md)
 - [A leader that serves nobody keeps the lead](leader-serves-nobody.md)
+- [A machine from before signing believed nobody beside one edge](a-jury-of-one-believed-nobody.md)
 - [A member of a pair that was restored in place stopped its steward](a-restored-member-of-a-pair-stopped-its-steward.md)
 - [A moved minority stopped a steward that was shrinking](a-moved-minority-stopped-a-shrinking-steward.md)
 - [A new leader knew nothing of its edges' conditions](a-new-leader-knew-no-conditions.md)
@@ -769,6 +772,8 @@ A story is listed once, under the subject of its title.
 - [Checks that had grown weaker](checks-that-had-grown-weaker.md)
 - [Expired sessions crashed the race detector](expired-sessions-crashed-the-race-detector.md)
 - [In `headroom up`, a slow clean stop held up every other fault](a-slow-stop-held-up-other-faults.md)
+- [The audit counted an id as live between two of its uses](a-starved-load-reused-its-ids.md)
+- [The checker took an old disk's lone run for a part of a backup's copy](an-old-disks-lone-run-ranked-inside-a-copy.md)
 - [Three checks had become looser than in the fifth release](three-checks-were-loosened.md)
 
 ## Other stories
