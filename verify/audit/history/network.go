@@ -86,6 +86,7 @@ type Edge struct {
 	// TrustDisk is the topology's trust_disk. Without it, a power loss is a break.
 	TrustDisk bool     `json:"trust_disk"`
 	Standby   *Standby `json:"standby,omitempty"`
+	TrustSync bool     `json:"trust_sync,omitempty"`
 	TrustRTC  bool     `json:"trust_rtc,omitempty"`
 }
 

@@ -56,6 +56,9 @@ const (
 // skew is how far a node's time may be from the load's, on one machine.
 const skew = 5 * time.Millisecond
 
+// singleSyncs is the region that has trust_sync wherever its disks are trusted.
+const singleSyncs = "west"
+
 func (t Trial) network() history.Network {
 	network := traffic.NewNetwork(1)
 	if t.edges != 0 {
@@ -84,6 +87,7 @@ func (t Trial) network() history.Network {
 	network.Lease = max(network.Lease, t.lease)
 	for i, e := range network.Edges {
 		network.Edges[i].TrustDisk = e.TrustDisk && e.Region != t.untrusted
+		network.Edges[i].TrustSync = network.Edges[i].TrustDisk && e.Region == singleSyncs
 		network.Edges[i].TrustRTC = slices.Contains(t.batteries, e.Region)
 	}
 	if t.tenants {

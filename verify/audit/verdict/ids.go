@@ -50,7 +50,9 @@ func (j *judge) checkIDs(edge string) {
 	j.checkTails(edge, stories)
 	for _, id := range slices.Sorted(maps.Keys(stories)) {
 		for _, part := range j.splitAtRetirement(stories[id]) {
-			j.checkStory(part)
+			for _, use := range splitAtReuse(part) {
+				j.checkStory(use)
+			}
 		}
 	}
 	j.checkFeeds(edge, stories)
@@ -59,6 +61,24 @@ func (j *judge) checkIDs(edge string) {
 		j.checkRepeat(s)
 	}
 	j.checkRenewalsFirst(edge, stories)
+}
+
+// splitAtReuse begins a new story with each admit that comes a minute after the id's last expiry and its last release.
+// The load means to try sooner, but a starved one does not. Nothing is live in between.
+func splitAtReuse(s story) []story {
+	var over time.Duration
+	for i, op := range s {
+		free := over + staysDead
+		if over > 0 && op.Call == history.Reserve && op.Outcome == history.Live && min(op.Done, op.Got.Expires) > free {
+			return append([]story{s[:i:i]}, splitAtReuse(s[i:])...)
+		}
+		if op.Outcome == history.Live {
+			over = max(over, op.Got.Expires)
+		} else if op.Outcome == history.Released {
+			over = max(over, op.Sent)
+		}
+	}
+	return []story{s}
 }
 
 func (j *judge) checkStory(s story) {

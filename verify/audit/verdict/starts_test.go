@@ -29,6 +29,15 @@ func (s *script) stopped(quota history.Kbps) {
 	s.Links = append(s.Links, history.LinkStatus{Link: "wide", Sent: at(12.1), Done: at(12.1), Quota: map[string]history.Kbps{"a": quota}})
 }
 
+// reused has a1, which expires at 6 s, missed only at 40 s and admitted again, as by a starved load. Its steward holds nothing in between.
+func (s *script) reused(when float64) {
+	s.Length = 2 * time.Minute
+	s.call(40, history.Get, "a1", history.NotFound)
+	s.admit(when, "a1", 60, when+5)
+	s.show(when+1, history.Get, "a1", 60, when+5)
+	s.Links = append(s.Links, history.LinkStatus{Link: "wide", Sent: at(30), Done: at(30), Quota: map[string]history.Kbps{}})
+}
+
 // silentAfterFence shows a's fence until 11 s, and then a new leader that has yet to hear from a's new life.
 func (s *script) silentAfterFence(when float64) {
 	s.wiped()
@@ -150,6 +159,12 @@ var startCases = []example{
 	{"slack given back", right, func(s *script) { s.stopped(60) }},
 	{"more than the slack given back", Unbacked, func(s *script) { s.stopped(59); s.Links[0].Sent, s.Links[0].Done = at(5), at(5) }},
 	{"that in a slow answer", Unbacked, func(s *script) { s.stopped(59); s.Links[0].Sent, s.Links[0].Done = at(3.5), at(5) }},
+	{"nothing is held between two lives of an id", right, func(s *script) { s.reused(66.1) }},
+	{"the second life comes too soon", Revived, func(s *script) { s.reused(65.9); s.Links = s.Links[:len(s.Links)-1] }},
+	{"nothing is held for the second life", Unbacked, func(s *script) {
+		s.reused(66.1)
+		s.Links[len(s.Links)-1].Sent, s.Links[len(s.Links)-1].Done = at(68), at(68)
+	}},
 	{"a slow answer from before the admit", right, func(s *script) { s.stopped(59); s.Links[0].Sent, s.Links[0].Done = at(0.1), at(5) }},
 	{"the rest given back", right, func(s *script) { s.stoppedHolding(15.9) }},
 	{"the rest kept", QuotaStuck, func(s *script) { s.stoppedHolding(16.1) }},
