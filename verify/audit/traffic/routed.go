@@ -13,7 +13,7 @@ func Routed(n history.Network, ways ...string) history.Network {
 	const hub = "hub"
 	n.Protect, n.Circuits = nil, map[string]history.Circuit{"thin": {Ends: [2]string{"wide-end", "thin-end"}, Metric: 1}}
 	n.Links["metro"], n.Links["baton"] = history.Link{Capacity: 30 * gbps}, n.Links["baton-core-1"]
-	n.Links[ways[0]], n.Links[ways[1]] = history.Link{Capacity: 30 * gbps}, history.Link{Capacity: 12 * gbps}
+	n.Links[ways[0]], n.Links[ways[1]] = history.Link{Capacity: 30 * gbps}, history.Link{Capacity: 8 * gbps}
 	for _, id := range []string{"tight", "wide", "metro", "baton"} {
 		n.Circuits[id] = history.Circuit{Ends: [2]string{hub, id + "-end"}, Metric: 1}
 	}

@@ -32,11 +32,11 @@ func (j *judge) checkForecasts() {
 		}
 		holds := j.outlasting(f)
 		j.forecasts = append(j.forecasts, forecast{f, sum(holds, whenHeld)})
-		live, capacity := sum(holds, whenLive), j.Network.Links[f.Link].Capacity
+		live, capacity := sum(ordinaryOnes(holds), whenLive), j.Network.Limit(f.Link, history.Ordinary)
 		j.figure("%v: at most %.1f%% of its room was promised beforehand", f, 100*float64(live.peak(span{0, f.Start}).kbps)/float64(capacity))
 		for i := range j.Ops {
 			op := &j.Ops[i]
-			isNew := op.First && op.Outcome == history.Live && op.Got.Group == "" && op.Got.Expires > f.Began+j.Skew
+			isNew := op.First && op.Outcome == history.Live && op.Got.Group == "" && op.Got.Class != history.Urgent && op.Got.Expires > f.Began+j.Skew
 			if !isNew || op.Done > f.Start || op.Sent < f.Announced+time.Second || !slices.Contains(f.Plan.Route(op.Edge, op.Got.Path), f.Link) || j.disturbed(op) {
 				continue
 			}
