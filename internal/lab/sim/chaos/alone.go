@@ -111,7 +111,7 @@ func (t *trial) rebootAlone() {
 	if p.LeaseOf(m.ID) < shortestLease || self.State != plan.Active || len(self.Paths) == 0 || len(p.Hosts()) == 1 || t.lonely {
 		return
 	}
-	if t.Run(2 * p.Renewal()); t.isPaired(m.ID) {
+	if t.Run(2 * p.Renewal()); p.WantsPair(m.ID) {
 		t.rebootHalfCutOff(t.half(m.ID))
 		return
 	}

@@ -67,7 +67,7 @@ func (c *Checker) CheckHoldings(v *view.Edge, page *call.Page) {
 			c.Fail(OverHeld, "%s holds %d kbps of a link of n%d", r.Tenant, byTenant, v.Node)
 		case !ever(func(t *plan.Tenant) bool { return t.MayUse(r.Class) }):
 			c.Fail(Trespass, "n%d lists %s in class %q", v.Node, r.ID, r.Class)
-		case !slices.ContainsFunc(plans, func(p *plan.Plan) bool { return allowsRoute(p, plans, v.Node, &r) }):
+		case !slices.ContainsFunc(plans, func(p *plan.Plan) bool { return allowsRoute(p, plans, c.plan.EdgeOf(v.Node), &r) }):
 			c.Fail(Trespass, "n%d lists %s of %s on path %q and links %v", v.Node, r.ID, r.Tenant, r.Path, r.Links)
 		}
 	}
@@ -92,7 +92,7 @@ func allowsRoute(p *plan.Plan, plans []*plan.Plan, edge unit.NodeID, r *call.Res
 	just := func(links []unit.LinkID) bool {
 		return len(links) == len(r.Links) && !slices.ContainsFunc(links, func(l unit.LinkID) bool { return !shown(l) })
 	}
-	return slices.ContainsFunc(p.Nodes[p.EdgeOf(edge)].Paths, func(path plan.Path) bool {
+	return slices.ContainsFunc(p.Nodes[edge].Paths, func(path plan.Path) bool {
 		given := tenant.Paths == nil || slices.Contains(tenant.Paths, path.Name)
 		return given && (path.Name == r.Path || r.Path == "" && (just(path.Links) || just(path.Protect)))
 	})

@@ -17,10 +17,14 @@ import (
 // The operator here goes through the shipped operators' service, and acts on what that shows and on nothing else.
 
 // console is one machine's process as the service sees it. The simulator carries no calls between services.
-type console struct{ m *world.Machine }
+// A question to the other half of a pair may outlive the call, on a goroutine of its own, so the plan is kept here.
+type console struct {
+	m    *world.Machine
+	plan *plan.Plan
+}
 
 func (c console) Self() unit.NodeID                       { return c.m.ID }
-func (c console) Plan() *plan.Plan                        { return NodeOn(c.m).Plan() }
+func (c console) Plan() *plan.Plan                        { return c.plan }
 func (c console) Do(f func(operator.Core))                { f(NodeOn(c.m)) }
 func (c console) SuggestAddresses(map[unit.NodeID]string) {}
 
@@ -30,7 +34,7 @@ func (c console) Call(context.Context, unit.NodeID, []byte) ([]byte, error) {
 
 func serviceOn(m *world.Machine) (*operator.Service, context.Context) {
 	everyone := func(string) plan.Token { return plan.Token{Name: "operator", Role: plan.RoleAdmin} }
-	return operator.NewService(console{m}, everyone), operator.WithToken(context.Background(), "admin")
+	return operator.NewService(console{m, NodeOn(m).Plan()}, everyone), operator.WithToken(context.Background(), "admin")
 }
 
 // Status is what 'headroom status EDGE' shows, or nil if the edge does not answer.
