@@ -121,13 +121,14 @@ func (e *Estimator) PastPromise(used unit.Kbps) bool {
 }
 
 // SurelyPast is PastPromise, by a margin that allows for what the other edges may have freed since the steward's word.
-func (e *Estimator) SurelyPast(now unit.Mono, used unit.Kbps) bool {
+// A quiet edge has seen few sizes, so it takes that of the request in hand too.
+func (e *Estimator) SurelyPast(now unit.Mono, used, rate unit.Kbps) bool {
 	a := &e.advice
 	if a.Full { // The steward will say when that ends.
 		return true
 	}
 	freed := float64(a.Turnover) * (now.Sub(e.advisedAt) + e.refillTime()).Seconds()
-	swing := math.Sqrt(2 * freed * float64(e.told.Sizes.Large))
+	swing := math.Sqrt(2 * freed * float64(max(e.told.Sizes.Large, rate)))
 	return now.Sub(e.advisedAt) < stale && e.PastPromise(used-kbps(sureSwings*swing))
 }
 

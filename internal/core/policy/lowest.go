@@ -20,6 +20,18 @@ func (e *Estimator) MayStartAt(rate unit.Kbps) {
 	e.lowest = Lowest{min(e.lowest.Count, math.MaxUint8-1) + 1, max(e.lowest.Rate, rate)}
 }
 
+// Scarce reports whether the link has too little free for whole requests at all of its edges.
+func (e *Estimator) Scarce() bool { return e.advice.Scarce }
+
+// KeptForLowStarts is the slack that a stream's better rate must leave, if it can have a low one meanwhile. The next stream of a clump
+// would otherwise be rejected, where this one is only raised a refill later.
+func (e *Estimator) KeptForLowStarts(low unit.Kbps) unit.Kbps {
+	if !e.advice.Scarce || e.advice.Full {
+		return 0
+	}
+	return min(e.advice.Keep, lowsKept*low) / low * low
+}
+
 // StartsLow notes a request that lacked slack on some link, and is about to be admitted at a lower rate. The rest is fetched for
 // its raise. The three steps count as one request, or they would pass for a clump.
 func (e *Estimator) StartsLow(now unit.Mono, r Request, low unit.Kbps, own Fit) {

@@ -83,7 +83,7 @@ const (
 )
 
 // A link is surely past the promised fill if it was so by this many standard deviations of what has happened since.
-const sureSwings = 1
+const sureSwings = 4
 
 // Streams that can start low.
 const (
@@ -91,6 +91,7 @@ const (
 	lowRise      = 8    // A higher lowest rate counts for so many times as much.
 	lowSteps     = 3    // An edge bids for so many low starts.
 	lowStartCost = 0.05 // A low start counts for this much of a false reject.
+	lowsKept     = 3    // On a link with little to spare, a better rate leaves slack for so many.
 )
 
 // Hints.

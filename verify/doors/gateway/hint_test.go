@@ -23,7 +23,7 @@ func TestAHintedReserveIsAdmittedAtItsFirstTry(t *testing.T) {
 	rig.Eventually(t, func() error {
 		tries++
 		r := reserveOf(fmt.Sprint("large", tries))
-		r.Kbps, r.Wait = 99_000_000, durationpb.New(0)
+		r.Kbps, r.Wait = 90_000_000, durationpb.New(0)
 		rig.Check(t, c.Hint(t.Context(), client.HintFor(r)))
 		time.Sleep(600 * time.Millisecond) // By then, what was fetched for the last try's retry has gone back.
 		_, err := c.Reserve(t.Context(), r)

@@ -11,6 +11,7 @@ import (
 	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/edge/routes"
 	"headroom/internal/core/policy"
+	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 )
 
@@ -26,7 +27,8 @@ type choice struct {
 	gives fields // Its option has these. The rest are the reservation's.
 	stays bool   // It is stranded, and is extended where it lies so that it outlives those that give way for it.
 
-	raisable bool // It is a new id's, and a repeat of its Ensure can raise it to the first choice.
+	raisable bool      // It is a new id's, and a repeat of its Ensure can raise it to the first choice.
+	lowest   unit.Kbps // Unless this is zero, its request can do with so much until a repeat raises it.
 
 	// These say how it was weighed.
 	refusal       *call.Answer // Set if something other than quota bars it.
@@ -110,7 +112,7 @@ func putStrandedLast(choices []choice) {
 }
 
 func (d *Desk) fillChoice(c *choice, r *call.Request, o *call.Option, given *defaults, mayStay bool) (refusal *call.Answer) {
-	c.raisable = false
+	c.raisable, c.lowest = false, 0
 	c.Entry, c.Holding, c.SentHome, c.stays = given.entry, charge.Holding{Route: given.route, Rate: given.entry.Rate}, false, false
 	if o.Rate != 0 {
 		c.Rate = o.Rate
@@ -161,7 +163,9 @@ func (d *Desk) choose(k book.Key, choices []choice, was *charge.Holding, old boo
 			if c.Route.OffPath {
 				d.Quota.NoteOffPath(c.Route.Shares)
 			}
-			c.listNeeds(was)
+			if c.listNeeds(was); c.lowest > 0 {
+				c.LeaveLowStarts(c.lowest)
+			}
 			c.refusal = c.BehindMoves(c.Route.Rank)
 			c.Verdict = policy.Fits
 			if c.refusal == nil && weighs {
@@ -195,7 +199,7 @@ func (d *Desk) choose(k book.Key, choices []choice, was *charge.Holding, old boo
 		}
 	}
 	if coming != nil {
-		return d.turnDown(asker, coming)
+		return d.turnDown(asker, toFetch(coming, choices))
 	}
 	// A choice that waits for the edge may yet fit, and its reason leaves open whether an earlier attempt holds anything.
 	for i := range choices {

@@ -146,6 +146,7 @@ func (d *Desk) listRaises(r *call.Request, k book.Key, old *book.Entry) []choice
 		if c.Rate == old.Rate {
 			break
 		}
+		c.lowest = old.Rate
 		choices[kept], choices[i] = choices[i], choices[kept] // Each keeps buffers of its own.
 		kept++
 	}

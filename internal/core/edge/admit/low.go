@@ -1,8 +1,11 @@
 package admit
 
 import (
+	"slices"
+
 	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/policy"
 )
 
 // noteLowOptions finds the options of a new id's Ensure from which a repeat can raise it to the first, and tells its links of the lowest.
@@ -17,4 +20,23 @@ func (d *Desk) noteLowOptions(choices []choice) {
 	if lowest < best.Rate && d.Router.Plan.Allows(plan.GrowthFeatures) {
 		quota.MayStartAt(best.Route.Shares, lowest)
 	}
+	for i := range choices {
+		if c := &choices[i]; c.raisable && c.Rate > lowest {
+			c.lowest = lowest
+		}
+	}
+}
+
+// toFetch picks the choice for whose retry a rejected request has quota fetched, given the best that lacks only that. Where slack is scarce,
+// holding a whole rate for one that can start low would take the low starts of a dozen other edges.
+func toFetch(best *choice, choices []choice) *choice {
+	if !best.raisable || !best.Scarce() {
+		return best
+	}
+	for i := range slices.Backward(choices) {
+		if c := &choices[i]; c.raisable && c.refusal == nil && c.Verdict == policy.Short {
+			return c
+		}
+	}
+	return best
 }

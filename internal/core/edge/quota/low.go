@@ -1,7 +1,10 @@
 package quota
 
 import (
+	"slices"
+
 	"headroom/internal/core/book"
+	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 )
 
@@ -10,6 +13,20 @@ func MayStartAt(shares []*Share, rate unit.Kbps) {
 	for _, s := range shares {
 		s.gauge.MayStartAt(rate)
 	}
+}
+
+// LeaveLowStarts has an option leave slack for others that start at a low rate, as its request can.
+func (w *Weighing) LeaveLowStarts(low unit.Kbps) {
+	for i := range w.Needs {
+		if n := &w.Needs[i]; n.More > 0 && n.Cushion() == 0 {
+			n.Spare = max(n.Spare-n.Share.gauge.KeptForLowStarts(low), 0)
+		}
+	}
+}
+
+// Scarce reports whether the request lacks quota of a link that has little to spare.
+func (w *Weighing) Scarce() bool {
+	return slices.ContainsFunc(w.Needs, func(n Need) bool { return n.Verdict == policy.Short && n.Share.gauge.Scarce() })
 }
 
 // StartLow is Miss for an option that a repeat will ask for again. The one that is admitted has the same route.

@@ -11,5 +11,5 @@ import (
 // Rejecting it then breaks no promise, whichever link lacks the quota.
 func SurelyPast(now unit.Mono, needs []Need) bool {
 	lacks := slices.ContainsFunc(needs, func(n Need) bool { return n.Verdict == policy.Short })
-	return lacks && slices.ContainsFunc(needs, func(n Need) bool { return n.More > 0 && n.Share.gauge.SurelyPast(now, n.Share.taken()) })
+	return lacks && slices.ContainsFunc(needs, func(n Need) bool { return n.More > 0 && n.Share.gauge.SurelyPast(now, n.Share.taken(), n.More) })
 }
