@@ -25,6 +25,9 @@ So a standby that suspects its leader goes on syncing its frames until it has a 
 
 Silence is counted in beats of the listener and not in time, so a machine that was itself paused suspects nobody. The leader gives up after four and the standby after six, so a cut between them usually costs no takeover.
 
+A leader whose disk stalls falls silent, so that its standby takes over. At first it did so once the disk counted as stalled, after 2 s, and service returned after 2.5 s.
+It now sends no beat whenever the standby has a frame that its own disk has yet to sync. That needs no new message or time-out, and a disk that both share, and that is slow for both, costs no takeover any sooner.
+
 ## What the obvious rules miss
 
 Most of these have a switch in the [model](../verify/model/README.md#standby) that shows them.
@@ -107,10 +110,11 @@ These are simulated times, with syncs of 0.4 to 0.8 ms and 2 to 2.7 ms a hop. No
 | With 100,000 | 56 |
 | With 400,000 | 86 |
 | A power loss | 590 to 610 |
+| The leader's disk stalls | 540 to 630 |
 
 The growth is the charging of each reservation to its links, which a standby leaves until it takes over. So the aim of 100 ms holds up to about half a million reservations.
 
-An edge without a standby was to pay nothing. `benchmarks/steps -count` gives these instructions for one step of its core, of which a request needs two.
+An edge without a standby was to pay nothing. `benchmarks/steps -count` gives these instructions for one step of its core, of which a request needs two. The last column adds what that change gained at a later commit.
 
 | Step | Before | As ported | With no mirror until the edge has had a standby |
 | --- | --- | --- | --- |

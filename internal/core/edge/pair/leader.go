@@ -336,6 +336,8 @@ func (l *Leader) send(now unit.Mono) unit.Mono {
 	switch {
 	case l.Paired() && now >= log.StallsAt(): // The standby takes over from a leader that is silent.
 		return unit.Never
+	case l.Paired() && log.Busy() && l.has > log.Synced(): // So it does if only this disk holds the answers up for as long.
+		return unit.Never
 	case !l.begun && l.silent >= beatsToOvertake: // Its disk or its way to home has failed, and the other may still be a holder.
 		return unit.Never
 	}

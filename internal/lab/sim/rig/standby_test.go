@@ -9,7 +9,6 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
-	"headroom/internal/core/commitlog"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/edge/start"
 	"headroom/internal/core/plan"
@@ -140,7 +139,7 @@ func TestAStandbyTakesOverInTurnAndLosesNothing(t *testing.T) {
 		{"a crash", promptTakeover, func(m *world.Machine) { m.Kill(); m.HangUp() }},
 		{"a pause", silentTakeover, (*world.Machine).Pause},
 		{"a clean stop", promptTakeover / 3, func(m *world.Machine) { m.Stop(nil) }},
-		{"a stalled disk", commitlog.StallAfter + silentTakeover, func(m *world.Machine) { m.Disk.SetHealth(world.Stalled) }},
+		{"a stalled disk", silentTakeover, func(m *world.Machine) { m.Disk.SetHealth(world.Stalled) }},
 	}
 	couples(t, plan.TrustNever, func(c *couple) {
 		c.demand("out", pairedEdge)
