@@ -103,11 +103,15 @@ func (r *results) add(rec *record.Record, calm time.Duration, rounds []round) er
 			*times = append(*times, q.Answered-q.Due)
 		}
 	}
-	for _, one := range rounds {
+	for i, one := range rounds {
+		next := record.Never
+		if i+1 < len(rounds) {
+			next = rounds[i+1].began
+		}
 		if one.served < rec.Duration { // Otherwise there was no load left to show when service came back.
-			cost := one.cost(ofPair)
-			if cost.kind == cleanStop && cost.refused > 0 {
-				return fmt.Errorf("the clean stop at %v refused %d reserves", one.began, cost.refused)
+			cost, refused := one.cost(ofPair, next)
+			if cost.kind == cleanStop && len(refused) > 0 {
+				return fmt.Errorf("the clean stop %+v refused %d reserves, such as %+v", one, len(refused), *refused[0])
 			}
 			r.takeovers = append(r.takeovers, cost)
 		}
@@ -115,15 +119,17 @@ func (r *results) add(rec *record.Record, calm time.Duration, rounds []round) er
 	return nil
 }
 
-func (one round) cost(requests []*record.Request) takeover {
+// cost leaves out the calls that the next fault has caught in flight. That may come the moment that the halves are paired.
+func (one round) cost(requests []*record.Request, next time.Duration) (_ takeover, refused []*record.Request) {
+	const inFlight = 100 * time.Millisecond
 	t, admits := takeover{kind: one.kind}, []time.Duration{one.began}
 	for _, q := range requests {
 		if q.Admitted > one.began && q.Admitted <= one.ended {
 			admits = append(admits, q.Admitted)
 		}
 		decided := q.First == call.OK || q.First == call.Rejected && q.Reason != call.CatchingUp
-		if !decided && q.Answered >= one.began && q.Sent <= one.ended {
-			t.refused++
+		if !decided && q.Answered >= one.began && q.Sent <= one.ended && (q.Answered < next || q.Sent < next-inFlight) {
+			refused = append(refused, q)
 		}
 	}
 	slices.Sort(admits)
@@ -131,5 +137,6 @@ func (one round) cost(requests []*record.Request) takeover {
 	for i := range admits[1:] {
 		t.gap = max(t.gap, admits[i+1]-admits[i])
 	}
-	return t
+	t.refused = len(refused)
+	return t, refused
 }
