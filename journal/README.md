@@ -189,6 +189,7 @@ An entry that is **superseded** describes a design that is gone. One that is **p
 - [Why JSON was slow, and shedding a flood of it](json.md)
 - [How nodes talk: plain frames over TLS](peer-transport.md)
 - [Names and addresses](names-and-addresses.md)
+- [Following the leader of a pair](following-the-leader.md)
 - [Why faults doubled the connections, and why 900 calls failed](searches.md)
 - [Stream, unary and JSON on one core, and shedding load](transports.md): **partly superseded** by [Why JSON was slow, and shedding a flood of it](json.md)
 - [One port for gRPC and JSON](one-port.md): **partly superseded** by [One HTTP/2 server, and limits that cannot lock anyone out](one-http2-server.md)
