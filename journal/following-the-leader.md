@@ -1,0 +1,87 @@
+# Following the leader of a pair
+
+A [takeover](standby.md) is worth only what callers get from it. A client knew one address, and took 20 s to give up a silent connection. A gateway took 10 s.
+The aims were no failed call at a clean stop, service within 100 ms of a crash, and within 700 ms of a silent death.
+
+The design is that of 17c7af15, which never landed. This entry has its reasons, what had to change for today's tree, and today's figures.
+
+## How a caller finds the leader
+
+| Option | Verdict |
+| --- | --- |
+| The half that stands by forwards calls | Not built. It does nothing for a caller whose address is the dead machine, and adds a hop that nobody sees. |
+| A floating IP address | Not built. It needs privileges and one subnet, and is a second election beside home's. `/healthz` can drive one. |
+| Try the other half after a time-out | Not built for the Go client. A call may rightly wait 10 s for quota, and a watch for ever. |
+| Poll the other half while calls are open | Not built. It takes ten polls a second for each watcher of each edge. |
+| Each half holds one `GetLead`, and answers when its lead changes | Chosen. The news comes at once, from the half that lives. It costs a call to each half every 5 s. |
+
+A leader that is cut off or paused still says that it leads, so a claim is its run number, and the higher wins. The standard health service has no such number.
+It also calls a fenced leader unhealthy, although callers must reach that one to release.
+
+The gateway has no tracker of its own, and reads its `Fleet`'s. Standbys are nested in the directory, since a released client would take a listed one for an edge, and export its events twice.
+
+A client that is given one address must also learn of a standby that is added later. An edge without one holds the client's question until its plan names a partner, so it pays one idle call for each client and no traffic.
+
+## What is sent again
+
+Only what provably had no effect: a call that was never sent, or one that was refused with `NOT_LEADER`. That is a reason of its own, because a plain `unavailable` may hide a record that is still being synced.
+A `Stream` sends such operations again in their order, with their first dates. After a silent death it breaks, since a repeated Reserve and Release would answer `failed_precondition` for a Reserve that had succeeded.
+
+A clean stop has three moments that could fail a call.
+
+| Moment | Remedy |
+| --- | --- |
+| The new leader has yet to check in, and would reject with `CATCHING_UP`. | Its daemon holds requests, in order, for at most 1 s of the takeover. |
+| A batch has its errors inside a 200, where no proxy looks. | One that missed the leader altogether fails whole. The Go client sends the rest of any other again. |
+| A closed connection says nothing of its last calls. | The old leader goes on refusing for 500 ms. |
+
+## When to give up on the old leader
+
+The earlier client waited 100 ms after the other half's claim, for the old leader to say that it had stepped down. That was a guess, and it was wrong both ways.
+After a silent death nothing will come, so it added 100 ms to every stream's gap. At a clean stop, a process that is stalled for longer would have its last calls failed.
+
+The new leader knows which it was, since it either continues a closed log or a mirrored one. `GetLead` now says `handed_over`. With it the old leader has 2 s, and without it a leader that still claims the lead has none.
+
+## What changed since 17c7af15
+
+- A refusal is known by its `ErrorInfo`, and no longer by the start of its message.
+- An order to give up the other half names the newest run that the operator was shown, in its basis. The core refuses it once a later run is known.
+- A command took the first half that claimed the lead. A leader that is cut off from its peers, but not from the operator, could win that race. It now hears both, and takes the higher claim.
+- The gateway vetted a new token at the edge's own node, so each new token would have waited a second while that was silent. It now asks the leader.
+- `export --rejections` is new, and its feed is each process's own. The half that stands by refuses it, so the export follows the leader, and tells of the gap at a takeover.
+- The bench's `json` transport follows the leader, through the Go client's `Line`.
+- The trial judges events too, and tells the judge of no fault. The judge excuses a lost disk of a pair whose other half had a fault within seconds, which in this trial is always.
+
+## Measured
+
+`go run ./verify/doors/pair/takeovers -binary BIN` gives a paired and a lone edge 6,000 reserves a second each, with releases. One request in ten crosses a link that has room for two thirds of them, so a leader that forgot an admit would overbook it.
+A trial has up to 18 takeovers in a drawn order, and every second trial has trusted disks. The time to service is the longest gap between two admits.
+
+### The first long run
+
+It had four cores of a machine with a load average of 30 to 100, and the client still had its wait of 100 ms.
+
+| Fault | Takeovers | Median | Longest |
+| --- | --- | --- | --- |
+| Kill | 32 | 47 ms | 62 ms |
+| Lost disk | 33 | 46 ms | 98 ms |
+| Clean stop | 32 | 38 ms | 56 ms |
+| Pause | 33 | 691 ms | 750 ms |
+| Cut | 33 | 702 ms | 774 ms |
+| Power loss | 33 | 697 ms | 747 ms |
+
+Of 5,116,381 admits none was lost or revived, every request's events agreed with its answers, and the tight link was full and never over.
+
+**That run failed at its 197th takeover,** with "the clean stop refused 4 reserves". The record was not kept, so the cause is inferred from the logs. The trial was behind its schedule, and killed the next leader about 20 ms after the halves had paired.
+A round ended only then, and was charged every call that was sent before its end, so the clean stop got those that the kill caught in flight. A call now goes to the next round if it was sent in the last 100 ms before that began, and was still unanswered. The error also shows the call.
+
+### The answers' times
+
+These are from a quiet machine, with `-takeovers 0 -calm 8s`. The four nodes share one disk, so each sync competes with the other edge's and with the backups'.
+
+| Disks | Paired p50 | Paired p99 | Lone p50 | Lone p99 | Ratio of the p99s |
+| --- | --- | --- | --- | --- | --- |
+| Not trusted | 2.15 to 2.34 ms | 4.92, 5.92, 4.78, 5.33, 5.88, 5.01 | 1.57 to 1.72 ms | 3.35, 3.44, 3.02, 3.64, 3.37, 3.34 | 1.47, 1.72, 1.58, 1.46, 1.74, 1.50 |
+| Trusted | 2.66 to 2.83 ms | 5.84, 5.48, 5.29, 5.83, 5.42, 5.24 | 2.00 to 2.18 ms | 4.38, 3.72, 3.62, 4.10, 4.07, 3.77 | 1.33, 1.47, 1.46, 1.42, 1.33, 1.39 |
+
+So ten of twelve runs missed 5 ms, and three missed 1.5 times.
