@@ -1870,7 +1870,9 @@ components:
                     title: event_cursor
                     type: string
                 incomplete:
-                    description: The edge is catching up or has a fence, so some reservations may be missing.
+                    description: |-
+                        Some reservations may be missing. The edge is catching up or has a fence, or it has left out
+                         one that is overdue: its clock has reached the expiry, but it cannot tell that the ttl has passed.
                     title: incomplete
                     type: boolean
                 nextPageToken:

@@ -2059,7 +2059,8 @@ type ListResponse struct {
 	Reservations []*Reservation `protobuf:"bytes,1,rep,name=reservations,proto3" json:"reservations,omitempty"`
 	// Empty after the last page.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	// The edge is catching up or has a fence, so some reservations may be missing.
+	// Some reservations may be missing. The edge is catching up or has a fence, or it has left out
+	// one that is overdue: its clock has reached the expiry, but it cannot tell that the ttl has passed.
 	Incomplete bool `protobuf:"varint,3,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// The first page has this cursor for ListEvents and WatchEvents. The events after it cover
 	// every change that the listing may have missed.
