@@ -769,6 +769,7 @@ A story is listed once, under the subject of its title.
 - [A test saved a note with the topology](a-test-saved-a-note-with-the-topology.md)
 - [A test started HAProxy before its edge was ready](a-test-started-haproxy-before-its-edge-was-ready.md)
 - [A trace panicked at an outdated answer](trace-panics.md)
+- [Chaos put back a replica of which the boot mark knew nothing](the-boot-mark-knew-no-such-replica.md)
 - [Checks that had grown weaker](checks-that-had-grown-weaker.md)
 - [Expired sessions crashed the race detector](expired-sessions-crashed-the-race-detector.md)
 - [In `headroom up`, a slow clean stop held up every other fault](a-slow-stop-held-up-other-faults.md)

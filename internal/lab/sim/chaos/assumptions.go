@@ -65,7 +65,11 @@ func (t *trial) homeHasHeardPast(id unit.NodeID, end unit.Mark) bool {
 }
 
 // marked reports whether a machine's boot mark says where its logs end, so that it shows any that go back.
-func (t *trial) marked(m *world.Machine) bool { return m.Booted() && t.nodes[m.ID].readyIn == m.Boots }
+// It says nothing of a replica that only the image has, as when the disk was wiped before this boot.
+func (t *trial) marked(m *world.Machine, im *image) bool {
+	isNew := func(s unit.StewardID) bool { return !slices.Contains(replicasIn(m.Disk.Logs()), s) }
+	return m.Booted() && t.nodes[m.ID].readyIn == m.Boots && !slices.ContainsFunc(replicasIn(im.logs), isNew)
+}
 
 // mayReboot keeps the boot mark while it alone shows that a trusted disk is old.
 func (t *trial) mayReboot(m *world.Machine) bool {

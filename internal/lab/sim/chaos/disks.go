@@ -186,7 +186,7 @@ func (t *trial) putBack(m *world.Machine, im *image, down time.Duration, inLull 
 		lost = append(lost, edgeLog)
 	}
 	if !t.caughtAfterReboot(m, lost, im.written, inLull) {
-		if !t.marked(m) {
+		if !t.marked(m, im) {
 			return false
 		}
 		t.nodes[m.ID].unnoticed = true
@@ -214,7 +214,7 @@ func (t *trial) zeroTail() bool {
 		}
 		t.end(m, false)
 		if t.startAfter(m, t.moment()); !t.caughtAfterReboot(m, []disk.LogID{log}, im.written, false) {
-			if !t.marked(m) {
+			if !t.marked(m, im) {
 				return
 			}
 			t.nodes[m.ID].unnoticed = true
