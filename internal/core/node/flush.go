@@ -127,7 +127,7 @@ func (n *Node) flushAll() {
 	if !n.announced {
 		n.announce()
 	}
-	wake = min(wake, n.clock.Poll(n.ping), n.remind(), n.fetchPlan(), n.keepWarm(), n.sightPartner(), n.showAlive(), n.weighNews(), n.watchReach())
+	wake = min(wake, n.clock.Poll(n.ping), n.remind(), n.fetchPlan(), n.keepWarm(), n.showAlive(), n.weighNews(), n.watchReach())
 	r.copiesAt = n.keeper.Flush(now)
 	wake = min(wake, n.shelf.Flush())
 	n.host.WeighDuty(n.stopping, n.Stalled())

@@ -228,7 +228,7 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		n.comparePlans(from, m.Plan)
 	case *wire.Pong:
 		n.hearTime(from, m)
-		if nodes := n.Plan().Nodes; int(from) < len(nodes) && nodes[from].StewardMachine || n.isPartner(from) {
+		if nodes := n.Plan().Nodes; int(from) < len(nodes) && nodes[from].StewardMachine {
 			n.clock.HearStopwatch(m)
 		}
 		n.reach.answered(from)
@@ -303,7 +303,7 @@ func (n *Node) StepCost() work.Cost { return n.pacer.Step() }
 func (n *Node) announce() {
 	n.announced = true
 	for id, other := range n.Plan().Nodes {
-		if slices.Contains(other.Peers, n.self) || slices.Contains(other.Backups, n.self) || n.isPartner(unit.NodeID(id)) {
+		if slices.Contains(other.Peers, n.self) || slices.Contains(other.Backups, n.self) {
 			n.ping(unit.NodeID(id), &wire.Ping{Started: true})
 		}
 	}

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"time"
-
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -14,7 +12,6 @@ import (
 type halves struct {
 	*bundler
 	speakers map[unit.NodeID]unit.NodeID // This machine of each edge has last spoken as the one that runs it.
-	sightAt  unit.Mono
 }
 
 // Send implements env.Env.
@@ -90,24 +87,4 @@ func (n *Node) fromPartner(from unit.NodeID, m wire.Message) {
 		n.edge.ReceivePartner(from, m)
 		n.edge.Deliver() // Neither the standby's write nor the leader's answers may wait for the rest of the step.
 	}
-}
-
-// sightPartner pings the edge's other machine, and returns when to do so again. The reply puts that one's stopwatch into the log,
-// so that it can measure the gap of a takeover by itself. It also keeps the two at the same plan.
-func (n *Node) sightPartner() unit.Mono {
-	const period = time.Second
-	partner, paired := n.plan.Partner(n.self)
-	if !paired {
-		return unit.Never
-	}
-	if now := n.clock.Mono(); now >= n.halves.sightAt {
-		n.halves.sightAt = now.Add(period)
-		n.ping(partner, n.clock.Question())
-	}
-	return n.halves.sightAt
-}
-
-func (n *Node) isPartner(id unit.NodeID) bool {
-	partner, paired := n.plan.Partner(n.self)
-	return paired && id == partner
 }

@@ -92,7 +92,7 @@ func TestATakeoverLetsNoNewcomerOvertakeAStrandedReservation(t *testing.T) {
 	})
 }
 
-// No other node's stopwatch is heard, so the standby's own must have been sighted.
+// No other node's stopwatch is heard, so the leader must have sighted the standby's, as one of its peers'.
 func TestAStandbyMeasuresTheGapOfItsTakeoverByItself(t *testing.T) {
 	couples(t, plan.TrustNever, func(c *couple) {
 		c.Run(3 * time.Second)
