@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -33,6 +34,7 @@ type rejections struct {
 	mu      sync.Mutex
 	count   int
 	tenants map[unit.Tenant]*tenantRejections
+	spare   *ownerRejections // It has made way, and is for the next new owner. So a storm of them makes little garbage.
 }
 
 func newRejections(limit int) *rejections {
@@ -41,9 +43,11 @@ func newRejections(limit int) *rejections {
 
 type tenantRejections struct {
 	count  int
-	order  list.List // It holds each owner's []recentRejection, with the newest first in both.
+	order  list.List // It holds each owner's *ownerRejections, with the newest first in both.
 	owners map[string]*list.Element
 }
+
+type ownerRejections []recentRejection
 
 type recentRejection struct {
 	verdict
@@ -74,16 +78,35 @@ func (r *recentRejection) repeats(earlier *recentRejection) bool {
 
 // kept copies text that may be overwritten, long, or not UTF-8.
 func kept(text string) string {
-	return strings.Clone(strings.ToValidUTF8(text[:min(len(text), rejectionTextBytes)], "\uFFFD"))
+	keepAll(&text)
+	return text
+}
+
+// keepAll is kept for several texts, in one allocation.
+func keepAll(texts ...*string) {
+	size := 0
+	for _, text := range texts {
+		if *text = (*text)[:min(len(*text), rejectionTextBytes)]; !utf8.ValidString(*text) {
+			*text = strings.ToValidUTF8(*text, "\uFFFD")
+		}
+		size += len(*text)
+	}
+	var all strings.Builder
+	all.Grow(size)
+	for _, text := range texts {
+		all.WriteString(*text)
+		*text = all.String()[all.Len()-len(*text):]
+	}
 }
 
 // add takes an answer whose Reservation says what was asked for.
 func (rs *rejections) add(op call.Op, a *call.Answer) {
 	asked := &a.Reservation
 	r := recentRejection{
-		verdict: verdict{op, a.Outcome, a.Reason, a.Limit, a.Advisory, unit.Tenant(kept(string(asked.Tenant))), kept(asked.Class), kept(asked.Path), a.Link, a.Class},
-		id:      kept(asked.ID), owner: kept(asked.Owner), cause: kept(a.Cause), rate: asked.Rate, retryAfter: a.RetryAfter, edgeTime: a.EdgeTime, inDoubt: a.InDoubt, at: time.Now(), times: 1,
+		verdict: verdict{op, a.Outcome, a.Reason, a.Limit, a.Advisory, asked.Tenant, asked.Class, asked.Path, a.Link, a.Class},
+		id:      asked.ID, owner: asked.Owner, cause: a.Cause, rate: asked.Rate, retryAfter: a.RetryAfter, edgeTime: a.EdgeTime, inDoubt: a.InDoubt, at: time.Now(), times: 1,
 	}
+	keepAll((*string)(&r.tenant), &r.class, &r.path, &r.id, &r.owner, &r.cause)
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	t := rs.tenants[r.tenant]
@@ -91,26 +114,30 @@ func (rs *rejections) add(op call.Op, a *call.Answer) {
 		t = &tenantRejections{owners: map[string]*list.Element{}}
 		rs.tenants[r.tenant] = t
 	}
-	if rs.count += t.add(r); rs.count > rs.limit {
+	place := t.owners[r.owner]
+	if place == nil {
+		if rs.spare == nil {
+			rs.spare = new(ownerRejections)
+		}
+		place, rs.spare = t.order.PushFront(rs.spare), nil
+		t.owners[r.owner] = place
+	}
+	if rs.count += t.add(place, r); rs.count > rs.limit {
 		rs.makeRoom()
 	}
 }
 
 // add returns by how many the count has grown.
-func (t *tenantRejections) add(r recentRejection) (grown int) {
-	place := t.owners[r.owner]
-	if place == nil {
-		place = t.order.PushFront([]recentRejection(nil))
-		t.owners[r.owner] = place
-	}
-	recent := place.Value.([]recentRejection)
+func (t *tenantRejections) add(place *list.Element, r recentRejection) (grown int) {
+	owner := place.Value.(*ownerRejections)
+	recent := *owner
 	before := len(recent)
 	if i := slices.IndexFunc(recent, func(earlier recentRejection) bool { return r.repeats(&earlier) }); i >= 0 {
 		r.times += recent[i].times
 		recent = slices.Delete(recent, i, i+1)
 	}
 	recent = slices.Insert(recent[:min(len(recent), rejectionsPerOwner-1)], 0, r)
-	place.Value, grown = recent, len(recent)-before
+	*owner, grown = recent, len(recent)-before
 	t.order.MoveToFront(place)
 	t.count += grown
 	return grown
@@ -125,9 +152,13 @@ func (rs *rejections) makeRoom() {
 		}
 	}
 	t := rs.tenants[fullest]
-	oldest := t.order.Remove(t.order.Back()).([]recentRejection)
+	owner := t.order.Remove(t.order.Back()).(*ownerRejections)
+	oldest := *owner
 	delete(t.owners, oldest[0].owner)
 	t.count, rs.count = t.count-len(oldest), rs.count-len(oldest)
+	if cap(oldest) == 1 { // More room than that would not be counted.
+		*owner, rs.spare = oldest[:0], owner
+	}
 	if t.count == 0 {
 		delete(rs.tenants, fullest)
 	}
@@ -158,10 +189,10 @@ func (rs *rejections) newestOf(tenant unit.Tenant, owner string) (found []recent
 	case t == nil:
 	case owner == "":
 		for place, owners := t.order.Front(), 0; place != nil && owners < rejectionsListed; place, owners = place.Next(), owners+1 {
-			found = append(found, place.Value.([]recentRejection)...)
+			found = append(found, *place.Value.(*ownerRejections)...)
 		}
 	case t.owners[owner] != nil:
-		found = slices.Clone(t.owners[owner].Value.([]recentRejection))
+		found = slices.Clone(*t.owners[owner].Value.(*ownerRejections))
 	}
 	return found
 }
