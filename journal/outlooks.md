@@ -42,6 +42,32 @@ A fall counts only from a two-hundredth of the capacity, or every release on a f
 
 A lesser class now waits for its turn, and its edge has by then said that it follows the plan, which ends its detour. New requests could take its room meanwhile. So a forecast stays for 3 s past its time. After an unplanned cut nothing covers that wait, which a dead edge makes 0.4 s.
 
+### A silent edge
+
+At first every lesser class waited 0.4 s for an edge that did not answer. A move that waits claims its edge's slack, so new requests on those links are refused meanwhile, even if they are empty. The audit's night showed that as its reroute beside a cut-off edge: 189 and 285 false rejects, where the build before had 13.
+With an inventory, that edge's whole quota is withheld already. So an outlook also says how much the waiting moves need, and if all of that fits beside the detours, nobody waits for an edge that lacks the plan. In a story, the last of three classes then moves after 63 ms.
+On a link that lacks room the wait stays, and so do those refusals. The night's way round is such a link.
+
+## What it refuses
+
+24 simulated edges get 400 requests a second for 15 s, mostly at a few of them, with no `wait`. Half would outlast the start. The way round has 10 Gbps.
+
+| Demand past the start | Build | Refused with room under 95% | Refused rightly | Most that was promised | Reports and statements |
+| --- | --- | --- | --- | --- | --- |
+| 8.5 Gbps | Before | 0 | 0 | 85% | 431 |
+| | Now | 0 | 0 | 85% | 2,027 |
+| 20 Gbps | Before | 0 | 0 | 204% | 638 |
+| | Now | 0 | 1,030 | 100.2% | 9,691 |
+
+The audit's night ran on real processes, once for each build, on four cores of a busy machine. It counts what was surely promised, so its percentages are low.
+
+| | Before | Now |
+| --- | --- | --- |
+| Most that was promised past the start, of the class's limit | 131% | 81% |
+| Refusals for the outage, each of which the judge found owed | 0 | 462 |
+| False rejects in settled time, of about 37,000 | 9 | 1 |
+| False rejects around the start | 26 | 7 |
+
 ## What chaos found
 
 Two of the first 150 seeds with outages failed, both by a forecast that never ended. In one, chaos took the inventory away by hand within the three seconds, which no command does. In the other it had added an edge that the inventory lacked, and the lingering forecast was appended to that edge's paths for good.

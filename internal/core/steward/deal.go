@@ -244,12 +244,16 @@ func (l *leader) deal(now unit.Mono) unit.Mono {
 	}
 }
 
-func (l *leader) dealLink(now unit.Mono, t *allocation) {
-	link := t.link
+func (l *leader) booksOf(link *ledger.Link) policy.Books {
 	fenced := l.frozen(link)
 	books := policy.Books{Capacity: link.Capacity, Fenced: fenced, Pool: link.Capacity - link.Quota - fenced}
 	books.Owed = max(fenced-link.Frozen()-link.Pool(), 0)
-	overfull := fenced > link.Frozen() && t.allocator.Overfull(books)
+	return books
+}
+
+func (l *leader) dealLink(now unit.Mono, t *allocation) {
+	link, books := t.link, l.booksOf(t.link)
+	overfull := books.Fenced > link.Frozen() && t.allocator.Overfull(books)
 	if t.toldEarly || t.draining != link.Draining() || t.overfull != overfull || t.frozen != (link.Unknown > 0) {
 		t.draining, t.overfull, t.frozen, t.toldEarly = link.Draining(), overfull, link.Unknown > 0, false
 		l.site.Pacer.Spend(work.Cost(len(l.roster)) * work.Glance)

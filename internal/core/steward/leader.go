@@ -83,6 +83,7 @@ func newLeader(site *Site, g Group, term unit.Term, ahead *ledger.Ledger, zero t
 		site: site, group: g, name: wire.Group{Steward: g.ID(), Generation: g.Generation()}, term: term,
 		ahead: ahead, zero: zero, done: ahead.Applied,
 		sessions: map[unit.NodeID]*session{}, allocations: map[unit.LinkID]*allocation{}, detours: newDetours(),
+		outlooks: outlooks{moving: map[unit.LinkID]unit.Kbps{}},
 	}
 }
 

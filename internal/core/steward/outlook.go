@@ -26,6 +26,8 @@ type outlooks struct {
 	roll *rollCall
 	held int // As wire.Outlook's Holds.
 
+	moving map[unit.LinkID]unit.Kbps
+
 	ahead           map[foreseen]*[plan.MaxClasses]unit.Kbps
 	telling         work.Job // It is set while the edges' views of that are compared with it.
 	lookedAt, dueAt unit.Mono
@@ -66,9 +68,38 @@ func (l *leader) hearOutlook(now unit.Mono, s *session, m *wire.Report) {
 	if o.own.Holds, o.own.Ask = max(is.Holds, 0), is.Ask; asks {
 		l.callRoll(now, s.condition.Plan)
 	}
+	l.setMoving(s, is.Moving)
 	if !is.Counting {
 		l.setAhead(s, is.Ahead)
 	}
+}
+
+func (l *leader) setMoving(s *session, given []wire.Amount) {
+	all, own := &l.outlooks, &s.outlook.own
+	l.site.Pacer.Spend(work.Cost(len(given)+len(own.Moving)) * work.Lookup)
+	for _, m := range own.Moving {
+		if all.moving[m.Link] -= m.Kbps; all.moving[m.Link] == 0 {
+			delete(all.moving, m.Link)
+		}
+	}
+	own.Moving = slices.DeleteFunc(slices.Clone(given), func(m wire.Amount) bool { return m.Kbps <= 0 || m.Kbps > mostForeseen || l.ahead.Link(m.Link) == nil })
+	for _, m := range own.Moving {
+		all.moving[m.Link] += m.Kbps
+	}
+}
+
+// roomForAll reports whether all that waits to move fits beside the detours, which stand in for the edges that lack the plan.
+func (l *leader) roomForAll() bool {
+	if !l.plan.HasInventory() { // A link's state may have moved the paths, which makes no detour at first.
+		return false
+	}
+	l.site.Pacer.Spend(work.Cost(len(l.outlooks.moving)) * 2 * work.Lookup)
+	for id, need := range l.outlooks.moving {
+		if t := l.allocations[id]; t == nil || t.allocator.Free(l.booksOf(t.link)) < need {
+			return false
+		}
+	}
+	return true
 }
 
 func (l *leader) callRoll(now unit.Mono, under plan.Rank) {
@@ -91,13 +122,13 @@ func (l *leader) tellOutlook(s *session, urgent bool) {
 }
 
 // holds returns from which rank on the classes must wait for an edge, or zero, and when its silence would end that.
-func (r *rollCall) holds(now unit.Mono, s *session) (rank int, until unit.Mono) {
+func (r *rollCall) holds(now unit.Mono, s *session, roomForAll bool) (rank int, until unit.Mono) {
 	until = max(r.since, s.heardAt).Add(wire.TurnSilence)
 	if !s.inTouch { // Only one that the cut has just brought to this steward is worth waiting for.
 		until = min(until, s.openedAt.Add(2*wire.TurnSilence))
 	}
 	switch {
-	case now >= until:
+	case now >= until, roomForAll && r.plan.After(s.condition.Plan):
 		return 0, unit.Never
 	case s.outlook.called, r.plan.After(s.condition.Plan):
 		return 1, until
@@ -120,8 +151,9 @@ func (l *leader) giveTurns(now unit.Mono) unit.Mono {
 	if until := r.since.Add(wire.TurnSilence); now < until && (r.plan.After(l.plan.Rank()) || l.adopting != nil) { // That plan may bring more edges.
 		held, r.dueAt = 1, min(until, now.Add(turnGap))
 	}
+	roomForAll := l.roomForAll()
 	for _, s := range l.roster {
-		if rank, until := r.holds(now, s); rank > 0 {
+		if rank, until := r.holds(now, s, roomForAll); rank > 0 {
 			held, r.dueAt = min(cmp.Or(held, rank), rank), min(r.dueAt, until)
 		}
 	}

@@ -15,6 +15,8 @@ type Outlook struct {
 	Holds int     `pb:"1" since:"8"` // If it is not zero, the moves of the classes from this rank on should wait.
 	Ask   TurnAsk `pb:"2" since:"8"` // Some of the edge's own moves wait. The steward repeats it.
 
+	Moving []Amount `pb:"5" since:"8"` // While some wait, the edge's moves need this much.
+
 	Ahead    []Foreseen `pb:"3" since:"8"`
 	Counting bool       `pb:"4" since:"8"` // The edge has yet to work Ahead out, so its last word stands.
 }

@@ -165,6 +165,9 @@ func (q *Accounts) takeOutlook(a *account, full, renewal bool) *wire.Outlook {
 		return nil
 	}
 	told := wire.Outlook{Holds: q.outlook.holds, Ask: q.outlook.ask, Counting: q.outlook.counting}
+	if told.Ask != 0 {
+		told.Moving = q.moving(a)
+	}
 	for _, f := range o.forecasts {
 		f.told = q.ownSums(f)
 		told.Ahead = append(told.Ahead, wire.Foreseen{Link: f.Share.Link, At: f.At, UpTo: f.told})
@@ -173,6 +176,16 @@ func (q *Accounts) takeOutlook(a *account, full, renewal bool) *wire.Outlook {
 		return nil
 	}
 	return &told
+}
+
+func (q *Accounts) moving(a *account) (needs []wire.Amount) {
+	q.pacer.Spend(work.Cost(len(a.shares)) * work.Glance)
+	for _, s := range a.shares {
+		if need := s.claims.before(plan.MaxClasses); need > 0 {
+			needs = append(needs, wire.Amount{Link: s.Link, Kbps: need})
+		}
+	}
+	return needs
 }
 
 // hearOutlook takes that part of a steward's latest statement.

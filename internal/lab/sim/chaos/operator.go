@@ -45,7 +45,9 @@ func (t *trial) applyEdit(edit func(*topology.Topology)) bool {
 		return false
 	}
 	if t.settles && next.Allows(plan.GrowthFeatures) {
-		placement.CopyCharges(old, next, t.LeadersBooks())
+		books := make(placement.Books, len(old.Stewards)) // The command asks only the stewards of the plan that it has read.
+		copy(books, t.LeadersBooks())
+		placement.CopyCharges(old, next, books)
 	}
 	if t.drawAdvice(net, old.FeatureVersion()) {
 		next.Trial = net.Trial

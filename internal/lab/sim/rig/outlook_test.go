@@ -1,7 +1,6 @@
 package rig_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -212,18 +211,31 @@ func withProtection(net *topology.Topology) *topology.Topology {
 	return net
 }
 
+// A silent edge is waited for only if the room that is kept for it leaves too little for the others' moves.
 func TestASilentEdgeDelaysNoMoveByOverHalfASecond(t *testing.T) {
 	t.Parallel()
-	for silent, limit := range map[bool]time.Duration{false: 150 * time.Millisecond, true: 550 * time.Millisecond} {
-		t.Run(fmt.Sprint("silent ", silent), func(t *testing.T) {
+	for name, c := range map[string]struct {
+		silent bool
+		class  string
+		more   unit.Kbps
+		limit  time.Duration
+	}{
+		"none is silent":     {false, "tv", 0, 150 * time.Millisecond},
+		"all moves fit":      {true, "tv", 0, 150 * time.Millisecond},
+		"not all of them do": {true, "call", 1200, 550 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
 			scriptOn(t, threeClasses, 2, func(s *stage) {
-				last := s.expectKept(false, east1, s.vod("tv", 30, pastStart))
+				last := s.expectKept(false, east1, s.vod(c.class, 30, pastStart))
+				for range c.more / 100 {
+					s.expectKept(false, east2, s.vod("tv", 100, pastStart))
+				}
 				s.expectKept(false, east2, s.vod("call", 30, pastStart))
-				if s.expectKept(false, east2, s.vod("emergency", 30, pastStart)); silent {
+				if s.expectKept(false, east2, s.vod("emergency", 30, pastStart)); c.silent {
 					s.Isolate([]unit.NodeID{west2})
 				}
 				s.order(placement.OutageOrder{Name: "EAST"})
-				s.within(limit, "the last class has moved", func() bool { return s.liesOnWayRound(east1, last) })
+				s.within(c.limit, "a lesser class has moved", func() bool { return s.liesOnWayRound(east1, last) })
 			})
 		})
 	}
