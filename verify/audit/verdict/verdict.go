@@ -77,7 +77,7 @@ func (n Name) Documented() bool { return strings.HasPrefix(string(n), "limit:") 
 
 // OfTime reports whether a busy machine alone could cause the violation.
 func (n Name) OfTime() bool {
-	return slices.Contains([]Name{QuotaStuck, FalseRejects, SlowAnswers, Stalled, SlowCutOff, StopsCutOff, SlowRefill, SlowRestart, SlowPlan, SlowMove, SlowWait, SlowWay}, n)
+	return slices.Contains([]Name{QuotaStuck, FalseRejects, SlowAnswers, Stalled, SlowCutOff, StopsCutOff, SlowRefill, SlowRestart, SlowPlan, SlowMove, SlowWait, SlowWay, SlowTakeover}, n)
 }
 
 // Kinds of evidence that a check had something to judge.
@@ -217,6 +217,7 @@ func Judge(r *history.Record, needs ...string) Verdict {
 	j.findEras()
 	for _, edge := range r.Network.Edges {
 		j.checkIDs(edge.ID)
+		j.checkLeads(edge.ID)
 		j.checkIncarnations(edge.ID)
 	}
 	j.checkForecasts()
