@@ -80,8 +80,10 @@ func printRejections(w io.Writer, rejections []*v1.RecentRejection) error {
 		}
 		printFields(&text, "path", r.Path, "edge", r.GetEdge(), "tenant", r.Tenant, "class", r.Class, "owner", r.Owner)
 		why := "Failed: " + printable(r.GetError().GetMessage())
-		if rejected := r.GetRejected(); rejected != nil {
+		if rejected := r.GetRejected(); rejected.GetLink() != "" {
 			why = fmt.Sprintf("Rejected at link %s: %s", printable(rejected.Link), whyRejected(rejected))
+		} else if rejected != nil {
+			why = "Rejected: " + whyRejected(rejected)
 		}
 		if r.Count > 1 {
 			why += fmt.Sprintf(" (%d times)", r.Count)
