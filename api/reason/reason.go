@@ -66,6 +66,9 @@ func (r Reason) Errorf(format string, args ...any) error { return r.New(fmt.Spri
 
 // Of returns the reason of any error. One that states none, or one that is newer than this package, has the general reason of its code.
 func Of(err error) Reason {
+	if own, ok := err.(Error); ok { //nolint:errorlint // Any other is read as a status, which is only slower.
+		return own.Reason
+	}
 	s := statusOf(err)
 	for _, detail := range s.Details() {
 		if info, ok := detail.(*errdetails.ErrorInfo); ok && info.Domain == Domain {
@@ -93,7 +96,23 @@ func Read(code codes.Code, name, message string) Reason {
 }
 
 // Split returns what a server sends for an error. Each way out of a server uses it, so no error leaves without a reason.
-func Split(err error) (_ Reason, message string) { return Of(err), statusOf(err).Message() }
+func Split(err error) (_ Reason, message string) {
+	if own, ok := err.(Error); ok { //nolint:errorlint // As in Of.
+		return own.Reason, own.Message
+	}
+	return Of(err), statusOf(err).Message()
+}
+
+// Error stands for what New returns, but encodes nothing until it must. It is for the errors that a server gives by the thousand.
+type Error struct {
+	Reason  Reason
+	Message string
+}
+
+// GRPCStatus makes it a gRPC status error.
+func (e Error) GRPCStatus() *status.Status { return e.Reason.Status(e.Message) }
+
+func (e Error) Error() string { return e.GRPCStatus().String() }
 
 func statusOf(err error) *status.Status {
 	if s, ok := status.FromError(err); ok {

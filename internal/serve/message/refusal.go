@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/anypb"
 
 	"headroom/api/reason"
 )
@@ -97,8 +98,17 @@ func AppendStatus(fields []string, err error) []string {
 	why, text := reason.Split(err)
 	text = strings.ToValidUTF8(text[:min(len(text), MaxStatusBytes)], "?")
 	text = strings.Trim(text, " ") // HTTP/2 forbids it at either end of a value.
-	return append(fields, "grpc-status", strconv.Itoa(int(why.Code())), "grpc-message", escape(text), detailsField, binaryField(why.Status(text).Proto()))
+	return append(fields, "grpc-status", strconv.Itoa(int(why.Code())), "grpc-message", escape(text), detailsField, binaryField(&statuspb.Status{Code: int32(why.Code()), Message: text, Details: details[why]}))
 }
+
+// details has those of each reason, ready to send.
+var details = func() map[reason.Reason][]*anypb.Any {
+	all := map[reason.Reason][]*anypb.Any{}
+	for _, r := range reason.All() {
+		all[r] = r.Status("").Proto().Details
+	}
+	return all
+}()
 
 // SetStatus puts those fields among the headers, as in any gRPC response that has no message.
 func SetStatus(header http.Header, err error) {

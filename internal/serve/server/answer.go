@@ -82,7 +82,7 @@ func answerError(a *call.Answer) error {
 	if !failed(a) {
 		return nil
 	}
-	return whyFailed(a).New(cause(a))
+	return reason.Error{Reason: whyFailed(a), Message: cause(a)}
 }
 
 func whyFailed(a *call.Answer) reason.Reason {
