@@ -117,6 +117,8 @@ An entry that is **superseded** describes a design that is gone. One that is **p
 
 - [A revision that requests can name](revisions.md)
 - [One call that states what is wanted](ensure.md)
+- [Three clients with one set of rules](clients.md)
+- [A reason on every error](error-reasons.md)
 - [Groups without pointers](groups.md)
 - [Classes: each limit is one more link](classes.md)
 - [Fibre cuts](fibre-cuts.md)

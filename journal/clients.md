@@ -2,7 +2,7 @@
 
 ## The problem
 
-[`Ensure`](ensure.md) left a box five rules to follow by hand, and our only example of them was a script of 136 lines that nothing could import. Six of its bugs have stories in bugs/, which says how easy the rules are to get wrong.
+[`Ensure`](ensure.md) left a box five rules to follow by hand, and our only example of them was a script of 136 lines that nothing could import. Several of its bugs have stories in bugs/, which says how easy the rules are to get wrong.
 It knew nothing of a standby, of advice or of a blackout.
 
 ## What a session looks like
@@ -44,7 +44,8 @@ Each scenario expects the exact statuses. Afterwards a judge holds every stretch
 
 - The judge's first version allowed 5 ms for the clocks, and took a later change within that for an earlier one. Channels change in under 2 ms.
 - A scripted edge left an empty `link` out of a rejection, as protobuf's JSON may. Python's thread died of the `KeyError`, with the stream playing and nobody left to stop it. Whatever goes wrong in the loop is now reported as a loss.
-- We planted about ten bugs in each client, such as a late end, no way back to the old channel, and a first wish that wins. MUTATION
+- We planted about ten bugs in each client, such as a late end, no way back to the old channel, and a first wish that wins. Every test failed for one of them, except for the pause of an edge, the frozen box and the redirect, at which none was aimed.
+- The example's own tests, which the stories in bugs/ name, have become scripted_test.go there, and most now run for all three clients.
 
 ## What it costs
 

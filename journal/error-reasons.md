@@ -2,11 +2,11 @@
 
 ## The problem
 
-`failed_precondition` meant an id that had ended, a link that had gone, the wrong edge or an unknown subscriber. Our own code told errors apart by their words in seven places, and the manual told callers to do the same.
+`failed_precondition` meant an id that had ended, a link that had gone, the wrong edge or an unknown subscriber. Our own code told seven errors apart by their words, and the manual told callers to do the same.
 
 ## Making it certain
 
-About 170 places make an error, and seven wrote one to the wire.
+About 180 places make an error, and five files wrote one to the wire.
 
 | Option | What it misses |
 | --- | --- |
@@ -29,7 +29,12 @@ gRPC's `errors.Is` compares whole statuses, details included. The commands of 0.
 The changelog has the step. In the other direction, `reason/older.go` knows the seven messages of 0.8.0, and reads them only where no reason is stated.
 
 gRPC sends the message again inside the details, in base64. Some clients refuse 8 KiB of headers, so a message is now cut at 2,048 bytes, and not 4,096.
-COST A call that succeeds or is rejected does none of this work, and an error in a batch only gains the string.
+
+Making and writing a gRPC call's error took 0.3 µs, and 4.6 in our first version, which encoded the detail, decoded it and encoded it again: 29 allocations in place of 4.
+An edge's own errors now keep their reason as a value, which leaves 6 allocations and about 2 µs on a busy machine.
+A call that succeeds or is rejected does none of this work, and an error in a batch only gains the string.
+
+The commands still read the text of grpc-go's own failures to connect, which have nothing else, to give advice.
 
 ## OpenAPI
 
