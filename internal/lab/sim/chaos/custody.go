@@ -33,10 +33,11 @@ type custody struct {
 // custodyOf is what is known of the log of one edge.
 type custodyOf struct {
 	writings
-	parts   map[*byte]*part // by the bytes that a keeper has stored
-	keepers map[unit.NodeID]*keeping
-	reached map[syncedBy]bool // It is true where the copy was whole.
-	aloneTo unit.Mark         // A plan gave it no backups when it had written so far, so its own disk is all that this is meant to have.
+	parts    map[*byte]*part // by the bytes that a keeper has stored
+	keepers  map[unit.NodeID]*keeping
+	reached  map[syncedBy]bool // It is true where the copy was whole.
+	pairedTo unit.Mark         // Its leader had confirmed this much when it was last seen, and was paired. It is zero otherwise.
+	aloneTo  unit.Mark         // A plan gave it no backups when it had written so far, so its own disk is all that this is meant to have.
 }
 
 // keeping is one node's part in that.
@@ -279,6 +280,7 @@ func (c *custody) stepped(m *world.Machine) {
 	case starting:
 		if delete(c.starts, m); shown.Verdict == view.Broke { // One that continues is held to all that was ever answered.
 			c.checkChoice(s, shown)
+			c.checkOtherHalf(s, shown)
 		}
 	}
 	if f := e.of(lastOf(m.Disk.Synced(edgeLog))); f != nil && shown.Saved.Pos > shown.From.Pos && f.position() == shown.Saved.Pos {

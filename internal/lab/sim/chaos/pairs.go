@@ -431,15 +431,35 @@ func (c *custody) syncedOwn(m *world.Machine, added []disk.Frame) {
 
 // checkMirrored holds a paired leader's synced position to the disks. All that leaves the leader waits for that position.
 func (c *custody) checkMirrored(m *world.Machine, shown *view.Edge) {
-	if shown.Pair == nil || !shown.Pair.Paired || shown.Saved.Pos <= shown.From.Pos || shown.Verdict == view.Undecided {
+	e := c.of(m.ID)
+	switch {
+	case shown.Verdict == view.Undecided, shown.Written.Number < e.pairedTo.Number:
+		return
+	case shown.Pair == nil || !shown.Pair.Paired:
+		e.pairedTo = unit.Mark{}
+		return
+	}
+	if e.pairedTo = shown.Saved; shown.Saved.Pos <= shown.From.Pos {
 		return
 	}
 	for _, stored := range slices.Backward(m.Disk.Synced(edgeLog)) {
-		if f := c.of(m.ID).of(stored); f.position() == shown.Saved.Pos {
+		if f := e.of(stored); f.position() == shown.Saved.Pos {
 			if !slices.ContainsFunc(f.syncedOn, func(id unit.NodeID) bool { return id != m.ID }) {
 				c.cluster.Check.Fail(check.Unmirrored, "%v is paired and has confirmed %+v, which no other disk has had", m, shown.Saved)
 			}
 			return
+		}
+	}
+}
+
+// checkOtherHalf fails a break that undoes what a paired leader has confirmed, while the other half's disk still has that.
+func (c *custody) checkOtherHalf(s *start, shown *view.Edge) {
+	e := c.of(s.on.ID)
+	for _, other := range c.cluster.Halves(s.on.ID) {
+		has := e.ownLog(other)
+		answers := !slices.Contains(s.harmed, other.ID) && !c.cluster.Check.Insisting(s.on)
+		if other.ID != s.on.ID && answers && has.Compare(shown.From) > 0 && has.Compare(e.pairedTo) <= 0 {
+			c.cluster.Check.Fail(check.WorseLog, "%v starts from %+v, though it was paired with %v, which has %+v", s.on, shown.From, other, has)
 		}
 	}
 }

@@ -43,6 +43,8 @@ var pairBugs = []bug{
 	{"a standby gets no volumes", check.BadEvents, "TestAStandbyHasAllOfItsEdgesEvents",
 		"shelf/exchange.go", "if s.standingBy {", "if BUG { other = nil }; if s.standingBy {"},
 
+	{"of two halves that can only break, the shorter log does", check.WorseLog, byPairs,
+		"edge/pair/standby.go", "return cmp.Or(s.End().Compare(theirs.End), ownNodeFirst) > 0", "if BUG { return cmp.Or(theirs.End.Compare(s.End()), ownNodeFirst) > 0 }; return cmp.Or(s.End().Compare(theirs.End), ownNodeFirst) > 0"},
 	{"a leader tells home that it is paired before its log says so", check.Usurper, "TestALeaderLogsThatItIsPairedBeforeItTellsHome",
 		"edge/pair/leader.go", "l.c.Log.Synced() < l.loggedBy", "!BUG && l.c.Log.Synced() < l.loggedBy"},
 	{"a leader logs that it is alone before home has agreed", check.Usurper, "TestALeaderThatHomeHasNotFreedDoesNotGoOnAlone",
