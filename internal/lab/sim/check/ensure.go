@@ -134,7 +134,9 @@ func (c *Checker) standing(o *op, a *call.Answer) {
 
 // releasedInOrder checks off a Release with a sequence, and reports whether it has surely ended the id.
 func (r *reservation) releasedInOrder(o *op) (ends bool) {
+	readmits := func(later *op) bool { return later.Op == call.Ensure && later.order > o.order && !o.bars(later) }
 	switch {
+	case r.claim != nil && r.claim.first > o.order && slices.ContainsFunc(r.changes, readmits): // A paused leader answers after its successor.
 	case o.highest:
 		r.wishes.last, r.wishes.keptFor = o, o.at
 		return true
