@@ -61,23 +61,23 @@ func (j *judge) checkLeads(edge string) {
 // endOfReign is the earliest that the next claim can have been made. It is heard a little after its first answers,
 // or long after by a stalled load. So after a fault of the leader, only the other half's own word shows that it did not yet lead.
 func (j *judge) endOfReign(edge string, claim, next history.Lead) time.Duration {
-	end := next.Done - crashLimit
-	for _, f := range j.Faults {
-		if f.Half == claim.Half && f.Overlaps(next.Done-recovery, next.Done) {
-			end = min(end, f.Start)
-		}
-	}
+	end, denied := next.Done-crashLimit, claim.Done
 	for _, op := range j.byEdge[edge] {
-		if op.Half == next.Half && op.Outcome == history.NotLeader && op.Sent < next.Done-crashLimit {
-			end = max(end, op.Sent)
+		if op.Half == next.Half && op.Outcome == history.NotLeader && op.Sent < end {
+			denied = max(denied, op.Sent)
 		}
 	}
 	for _, said := range j.Leads {
-		if said.Half == next.Half && said.Lead <= claim.Lead && said.Sent < next.Done-crashLimit {
-			end = max(end, said.Sent)
+		if said.Half == next.Half && said.Lead <= claim.Lead && said.Sent < end {
+			denied = max(denied, said.Sent)
 		}
 	}
-	return end
+	for _, f := range j.Faults {
+		if (f.Half == claim.Half || f.Kills() && f.Hits(edge)) && f.Overlaps(denied-recovery, next.Done) {
+			end = min(end, f.Start)
+		}
+	}
+	return max(end, denied)
 }
 
 // checkTakeover shows that a fault of one half landed, and times the longest that its edge then went without an admit.

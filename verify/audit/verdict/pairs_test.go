@@ -50,6 +50,7 @@ var pairCases = []example{
 		s.admit(6.99, "a2", 1, 9).Half = "a"
 	}},
 	{"its claim to lead again is heard late", right, func(s *script) { s.lateClaim(6.4) }},
+	{"it is heard seconds late", right, func(s *script) { s.lateClaim(6.4); s.Leads[2].Done = at(9.5); s.fault(history.Cut, "cut", 9.3, 9.4) }},
 	{"it answers, and then still says that it does not lead", Usurper, func(s *script) { s.lateClaim(6.6) }},
 	{"it answers, and then still claims no lead", Usurper, func(s *script) {
 		s.lateClaim(6.4)
