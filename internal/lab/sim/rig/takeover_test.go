@@ -163,3 +163,29 @@ func TestABreakKeepsTheSequencesOfALogThatHadNoOtherHolder(t *testing.T) {
 		}
 	})
 }
+
+// Nothing speaks against the standby's disk, and its process is older than the Reserve. Still its log lacks the Release.
+func TestAHalfThatWasLeftBehindTakesNoLateCopyOfAReleasedReserve(t *testing.T) {
+	couples(t, plan.TrustNever, func(c *couple) {
+		c.Net.Blocked = isShipment
+		c.own.Shuns = []unit.NodeID{c.standby.ID}
+		c.standby.PowerOff()
+		c.keep()
+		c.StartOn(c.standby)
+		c.Run(time.Second)
+		late := madeAt(c.Time(), c.request("out", unit.Mbps, time.Hour))
+		c.obtain(time.Second, "an admit", pairedEdge, late)
+		c.expectOutcome(pairedEdge, call.Request{Op: call.Release, ID: late.ID}, call.OK)
+		c.own.PowerOff()
+		c.within(10*time.Second, "the standby waits for the other half", c.awaits(c.standby.ID, c.own.ID))
+		shown := c.Check.View(c.standby).Pair.Newest
+		c.Check.GivesUp(c.standby, shown)
+		c.standby.Do(func() {
+			if err := c.Node(c.standby.ID).GiveUpHalf(shown); err != nil {
+				c.fatalf("%v", err)
+			}
+		})
+		c.serves(10*time.Second, "the standby serves")
+		c.expectOutcome(pairedEdge, late, call.Rejected)
+	})
+}
