@@ -176,5 +176,7 @@ func (d *Desk) Count(v *view.Edge) {
 	v.StrandedRate, v.Overdue = d.Router.StrandedRate(), d.Overdue()
 	v.Admits, v.Rejects, v.Admitted = d.admits, d.Rejects, d.admitted
 	v.Tenants, v.Lapsed = d.DescribeTenants(), d.lapsed
-	v.Hints = d.hints.describe()
+	if d.Router.Plan.Allows(plan.GrowthFeatures) {
+		v.Hints = d.hints.describe()
+	}
 }

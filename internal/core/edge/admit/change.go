@@ -99,7 +99,7 @@ func (d *Desk) create(r *call.Request, k book.Key, first book.Entry, state book.
 	}
 	d.endHint(k, choices)
 	if r.Op == call.Ensure && len(choices) > 1 {
-		d.noteLowOptions(choices)
+		noteLowOptions(choices)
 	}
 	d.replaced = charge.Holding{}
 	c, refusal := d.choose(k, choices, &d.replaced, book.Entry{}, patient)

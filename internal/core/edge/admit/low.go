@@ -4,12 +4,11 @@ import (
 	"slices"
 
 	"headroom/internal/core/edge/quota"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
 )
 
 // noteLowOptions finds the options of a new id's Ensure from which a repeat can raise it to the first, and tells its links of the lowest.
-func (d *Desk) noteLowOptions(choices []choice) {
+func noteLowOptions(choices []choice) {
 	best, lowest := &choices[0], choices[0].Rate
 	for i := range choices {
 		c := &choices[i]
@@ -17,7 +16,7 @@ func (d *Desk) noteLowOptions(choices []choice) {
 			lowest = min(lowest, c.Rate)
 		}
 	}
-	if lowest < best.Rate && d.Router.Plan.Allows(plan.GrowthFeatures) {
+	if lowest < best.Rate {
 		quota.MayStartAt(best.Route.Shares, lowest)
 	}
 	for i := range choices {
