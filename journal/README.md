@@ -119,6 +119,9 @@ An entry that is **superseded** describes a design that is gone. One that is **p
 - [One call that states what is wanted](ensure.md)
 - [Three clients with one set of rules](clients.md)
 - [A reason on every error](error-reasons.md)
+- [Hints bid for slack](hints.md)
+- [A selective wait](a-selective-wait.md)
+- [Starting low](starting-low.md)
 - [Groups without pointers](groups.md)
 - [Classes: each limit is one more link](classes.md)
 - [Fibre cuts](fibre-cuts.md)

@@ -9,13 +9,15 @@ import (
 
 // addAtomic gives the node a batch's operations as one request, or none of them if the API refuses any.
 func (g *batchGroup) addAtomic(b *batch, operations []*v1.Operation, room room) {
-	whole := call.Request{Op: call.Atomic, Selective: true, Tenant: g.caller.Tenant, Parts: make([]call.Request, len(operations))}
+	whole := call.Request{Op: call.Atomic, Tenant: g.caller.Tenant, Parts: make([]call.Request, len(operations))}
 	b.parts = make([]call.Op, len(operations))
 	var aborted *call.Answer
 	for i, operation := range operations {
 		r := &whole.Parts[i]
 		refused := g.request(r, operation, room)
-		whole.Selective = whole.Selective && (r.Selective || r.Wait == 0)
+		if r.Wait > 0 { // A part's own wait makes the whole batch wait.
+			whole.Selective = r.Selective && (whole.Selective || whole.Wait == 0)
+		}
 		b.parts[i], whole.Wait, whole.Stream = r.Op, max(whole.Wait, r.Wait), r.Stream
 		if refused != nil && aborted == nil {
 			b.response.Results[i], aborted = b.result(r.Op, g.service.refuse(r, refused)), call.AbortedBy(i)

@@ -98,6 +98,7 @@ func TestRequestsReachTheEdgeAsGiven(t *testing.T) {
 		{"List", `{"owner":"o"}`, call.Request{Op: call.List, Limit: defaultPageSize, Owner: "o"}},
 		{"ListEvents", `{}`, call.Request{Op: call.ListEvents, Limit: defaultPageSize}},
 		{"ListEvents", `{"after":"` + call.EventCursor{Stream: 3, Next: 4}.String() + `","pageSize":5}`, call.Request{Op: call.ListEvents, Limit: 5, After: call.EventCursor{Stream: 3, Next: 4}}},
+		{"Hint", `{"id":"r1","path":"p","kbps":9,"class":"tv","group":"g","owner":"o"}`, call.Request{Op: call.Hint, ID: "r1", Path: "p", Rate: 9, Class: "tv", Group: "g", Owner: "o"}},
 		{"Get", `{"id":"r1"}`, call.Request{Op: call.Get, ID: "r1"}},
 		{"List", `{}`, call.Request{Op: call.List, Limit: defaultPageSize}},
 		{"List", `{"page_size":5,"pageToken":"` + pageToken(1<<63) + `"}`, call.Request{Op: call.List, Limit: 5, Cursor: 1 << 63}},

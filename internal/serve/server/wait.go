@@ -14,6 +14,7 @@ const waitNotGiven time.Duration = -1
 // and orders the rest of its batch.
 func (a *admission) defaultWait(r *call.Request) {
 	if r.Wait == waitNotGiven {
-		r.Wait, r.Selective = a.backend.Plan().Wait, true
+		r.Wait = a.backend.Plan().Wait
+		r.Selective = r.Wait > 0
 	}
 }

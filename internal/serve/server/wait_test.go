@@ -31,7 +31,7 @@ func TestTheTopologysWaitIsForRequestsThatGiveNone(t *testing.T) {
 	want := []time.Duration{0, usual, usual, 0, 0, time.Second, usual, 0}
 	seen := f.node.await(len(want))
 	for i, r := range seen {
-		if r.Wait != want[i] || r.Follows != (i == len(want)-1) {
+		if r.Wait != want[i] || r.Selective != (want[i] == usual) || r.Follows != (i == len(want)-1) {
 			t.Errorf("request %d reached the edge as %+v; want a wait of %v", i, r, want[i])
 		}
 	}
