@@ -345,7 +345,11 @@ func printEdges(w io.Writer, edges []*v1.EdgeSummary, releases bool) error {
 		if e.Version != "" {
 			rejects = rejectsInWords(e.Rejects)
 		}
-		t.row(columns(cmp.Or(e.Version, "unknown"), e.Id, e.Region, health, powerLossInWords[e.PowerLoss], rejects)...)
+		powerLoss := powerLossInWords[e.PowerLoss]
+		if e.PowerLoss == v1.PowerLoss_POWER_LOSS_FENCES && e.Pair.GetPaired() {
+			powerLoss = "of both halves " + powerLoss
+		}
+		t.row(columns(cmp.Or(e.Version, "unknown"), e.Id, e.Region, health, powerLoss, rejects)...)
 	}
 	return t.end()
 }

@@ -183,6 +183,8 @@ func printRecovery(w io.Writer, e *v1.GetEdgeResponse) {
 	}
 	if e.PowerLoss == v1.PowerLoss_POWER_LOSS_FREE {
 		fmt.Fprintln(w, "A power loss would cost nothing, because its disk is trusted.")
+	} else if e.Pair.GetPaired() {
+		fmt.Fprintf(w, "A power loss of one half would cost nothing. One of both would fence its quota, because %s.\n", e.WhyPowerLossFences)
 	} else {
 		fmt.Fprintf(w, "A power loss would fence its quota, because %s.\n", e.WhyPowerLossFences)
 	}

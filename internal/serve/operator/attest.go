@@ -123,14 +123,15 @@ func (s *Service) attestOwnDisk(ctx context.Context, q question, author string) 
 		} else if halfGivenUp {
 			changes = append(changes, "give up the other half of this edge's pair")
 		}
-		switch s.attested = attested; {
-		case q.Topic == topicPutBack:
+		s.attested = attested
+		switch q.Topic {
+		case topicPutBack:
 			c.DeclarePutBack()
 			changes = append(changes, "declare that this edge's disk was put back")
-		case q.Topic == topicReplicasIntact:
+		case topicReplicasIntact:
 			c.VouchForReplicas()
 			changes = append(changes, "attest that this node's replicas have lost nothing")
-		case q.Topic == topicIntact:
+		case topicIntact:
 			c.VouchForReplicas()
 			c.AttestDisk()
 			changes = append(changes, "attest that this edge's disk has lost nothing")

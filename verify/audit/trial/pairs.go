@@ -90,6 +90,29 @@ var paired = []Trial{
 		s.eachPair(func(edge string, _ *rand.Rand) { s.wipe(s.leaderOf(edge)) })
 		s.wait(settle + 2)
 	}},
+	{Name: "pair-ruins", paired: true, machines: true, rich: true, keeps: true, Needs: append(pairEvidence, verdict.Refoundings, verdict.FrozenWindows), script: func(s *stage) {
+		// Only the lost books knew that one leader was deposed, and that another went on without its standby.
+		heal := s.cutEach([]string{s.leaderOf("south-1"), s.followerOf("north-3")})
+		s.wait(2)
+		s.ruin(s.voters()[:3])
+		s.wait(0.5)
+		heal()
+		s.eachPair(func(edge string, _ *rand.Rand) { s.wipe(s.leaderOf(edge)) })
+		s.wait(pastHorizon)
+		// A site admits on the old books, and its leader dies soon after it has reported to the new ones.
+		s.cutAround("region:west", func() { s.wait(2); s.ruin(s.voters()[:3]); s.wait(1) })
+		s.wait(2)
+		s.eachPair(func(edge string, _ *rand.Rand) { s.kill(s.leaderOf(edge), 0.5) })
+		s.wait(pastHorizon + 2)
+	}},
+}
+
+// ruin takes the nodes' disks, and refounds every steward that has no majority without them.
+func (s *stage) ruin(nodes []string) {
+	lost := s.lostWith(nodes)
+	s.wipeEach(nodes)()
+	s.wait(2)
+	s.refound(lost)
 }
 
 func shuffled[T any](random *rand.Rand, items []T) []T {
