@@ -225,14 +225,14 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 			}
 			n.shelf.Retry(edge)
 		}
-		n.comparePlans(from, m.Plan)
+		n.comparePlans(from, m.Plan, true)
 	case *wire.Pong:
 		n.hearTime(from, m)
 		if nodes := n.Plan().Nodes; int(from) < len(nodes) && nodes[from].StewardMachine {
 			n.clock.HearStopwatch(m)
 		}
 		n.reach.answered(from)
-		n.comparePlans(from, m.Plan)
+		n.comparePlans(from, m.Plan, false)
 		n.plans.Tidy()
 	case *wire.Inventory, *wire.Catalogue, *wire.AskPiece, *wire.Piece:
 		n.shelf.Receive(edge, m)

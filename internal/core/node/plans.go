@@ -36,6 +36,7 @@ const (
 type spreading struct {
 	behind   map[unit.NodeID]straggler
 	remindAt unit.Mono
+	fetches  plan.Rank // A peer with this plan asks the steward machines for the next, and believes no edge that it has not asked.
 }
 
 // straggler is a peer that has an older plan.
@@ -95,12 +96,15 @@ func (n *Node) Propose(p *planlog.Proposal) error {
 	return ErrBusy
 }
 
-func (n *Node) comparePlans(peer unit.NodeID, theirs plan.Rank) {
+func (n *Node) comparePlans(peer unit.NodeID, theirs plan.Rank, pinged bool) {
 	n.hearOfPlan(peer, theirs)
 	n.wantPlan(theirs)
 	p, now := n.Plan(), n.clock.Mono()
 	if !p.Rank().After(theirs) {
 		delete(n.spreading.behind, peer)
+		return
+	}
+	if !pinged && theirs == n.spreading.fetches && !p.HasAuthority(n.self) && p.EdgeOf(peer) != p.EdgeOf(n.self) {
 		return
 	}
 	s, known := n.spreading.behind[peer]
@@ -189,6 +193,9 @@ func (n *Node) adoptPlan() {
 func (n *Node) follow(p *plan.Plan) {
 	if p == n.plan {
 		return
+	}
+	if old := n.plan; old != nil && old.MachinesOnly {
+		n.spreading.fetches = old.Rank()
 	}
 	n.plan, n.post.plan = p, p
 	n.keeper.SetPlan(p)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
@@ -77,4 +78,19 @@ func TestAPlannedOutageRefusesOnlyWhatDoesNotFitUnderUnevenLoad(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestEdgesSendEachOtherNoRerouteThatTheyWouldNotBelieve(t *testing.T) {
+	scriptOn(t, twoHubs, 2, func(s *stage) {
+		s.Run(time.Second)
+		s.Net.Blocked = func(from, to unit.NodeID, sent wire.Message) bool {
+			if from == east1 && is[*wire.NewPlan](sent) {
+				s.t.Errorf("it was sent to n%d", to)
+			}
+			return to != east1 && to <= west2 && is[*wire.NewPlan](sent) || to == east1 && from <= west2 && is[*wire.Ping](sent)
+		}
+		s.order(placement.OutageOrder{Name: "EAST"})
+		s.within(time.Second, "one edge has the plan", func() bool { return s.Node(east1).Plan().Rank() == s.Plan().Rank() })
+		s.Run(100 * time.Millisecond)
+	})
 }
