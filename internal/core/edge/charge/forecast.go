@@ -217,7 +217,7 @@ func (f *future) takes(p, without *prospect, n unit.LinkID, fromRank int) unit.K
 // A renewal need not fit beside lesser classes, since those will give way for it, and the first of several classes is never refused one.
 func (b *Books) RefusalAhead(k book.Key, c *Change, was *Holding) *call.Answer {
 	f := b.future
-	if f == nil || !f.counted || c.Entry.Expires <= f.earliest {
+	if f == nil || !f.counted || b.foreseen != b.Router.Plan || c.Entry.Expires <= f.earliest { // A request can come in the step that brings a plan.
 		return nil
 	}
 	rank, beside := c.Route.Rank, plan.MaxClasses-1
