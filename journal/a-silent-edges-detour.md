@@ -85,6 +85,8 @@ Only the chosen ways were built.
 | The cluster, whatever its topology | A stolen key could then raise the version of every cluster's plan, and with it use the arrears, which need no signature. |
 | The cluster, if the signed plan says `KeepsDetours` (chosen) | That is set only where there are `protect` lists or copies. The plan that finishes an upgrade must stay readable by 0.8.0, so an upgraded cluster gets it with its next `apply`. |
 
+The first version copied every rerouted edge, as with an inventory. So a second plan followed each such `apply`, and an older test that expected the next version's number failed. Without an inventory, the command now copies only the edges that do not answer it. One that dies in the moment before the commit gets no copy.
+
 | How a `protect` list gets a copy | Outcome |
 | --- | --- |
 | Each edge tells the protection's steward its charge beforehand. | A new leader would not have a dead edge's word, and that steward does not hear of the cut. |

@@ -69,7 +69,24 @@ A test holds each figure to that of the full dry run, on random meshes.
 | The same, simulated, with hops of 2 to 3 ms | 61 ms after the proposal | 161 to 184 ms | 3.4 s, without asking the edges |
 
 The real runs were made before a reroute [copied charges](a-silent-edges-detour.md). Routing the cut takes 16 ms at 400 edges. The inventory is 7.8 kB of a plan of 156 kB.
-On all 32 cores, commit 17c7af15 had 400 real edges on their new paths in 456 to 753 ms. That run has not been repeated.
+
+### At 400 real edges
+
+These ran on a 32-core AMD EPYC virtual machine, with `-standing 900`, so each reroute moves 285,000 reservations. Each row has three runs of two cuts and two repairs, and times run from the start of the command.
+
+| Each row adds to the one before | Every edge has a cut, ms | A repair, ms | All has moved, ms |
+| --- | --- | --- | --- |
+| e61631fc | 733 to 1,815 | 1,331 to 2,389 | 1,116 to 4,230 |
+| The local cluster fetches the new plan from one node | 660 to 1,058 | 1,151 to 1,568 | 1,054 to 2,673 |
+| An edge sends no plan to a neighbour that has not asked | 527 to 982 | 821 to 1,364 | 1,004 to 2,521 |
+
+The host was busy during two of the first row's runs. Its quiet one had 733 and 1,176 ms for the cuts, and 1,435 and 1,578 for the repairs. The last two rows are one later commit, with and without the last change, so the second row has that commit's other changes too.
+`outage rank` took 1.9 to 2.3 s, and 6.2 s once on the busy host.
+
+**So cuts meet the goal of 1 s, and five of six repairs miss it.** The first node has the plan after 114 to 150 ms. The rest is 410 processes that share 32 cores, where the edges that have the plan already move their reservations while the others wait for a core.
+We have not found why a repair takes longer. A profile at 60 edges is flat: system calls take 17%, the moves 8%, and encoding and decoding 6% each. With a core for each edge, the simulator's 61 ms would be the bound.
+
+Both causes had been found in commit 17c7af15, and were left behind in the port. The benchmark had also timed each edge's latest plan, which was often the one that settles the detours up to 5 s later.
 
 ## What the checker had wrong
 

@@ -21,33 +21,35 @@ func (p *proposal) deriveWithDetours(old *plan.Plan, unreachable []string) (*pla
 	if len(stewards) == 0 {
 		return derived, nil
 	}
-	books, err := p.admin.holdersAt(old, stewards)
+	books, silent, err := p.admin.holdersAt(old, stewards, !derived.HasInventory())
 	if err != nil {
 		return nil, err
 	}
 	next := *derived
-	placement.CopyCharges(old, &next, books)
+	if placement.CopyCharges(old, &next, books); !next.HasInventory() {
+		placement.SpareThoseInTouch(&next, silent)
+	}
 	return &next, placement.CheckSize(&next)
 }
 
-// holdersAt fetches the books of those of some stewards that have a leader in reach.
-func (a *admin) holdersAt(p *plan.Plan, stewards []unit.StewardID) (placement.Books, error) {
-	request := &v1.GetPlanRequest{}
+// holdersAt fetches the books of those of some stewards that have a leader in reach. With a survey, it names the nodes that do not answer.
+func (a *admin) holdersAt(p *plan.Plan, stewards []unit.StewardID, survey bool) (_ placement.Books, silent []string, _ error) {
+	request := &v1.GetPlanRequest{Survey: survey}
 	for _, id := range stewards {
 		request.HoldersOf = append(request.HoldersOf, uint32(id))
 	}
 	_, answer, err := a.fetchPlan(request)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	books := make(placement.Books, len(p.Stewards))
 	for _, id := range stewards {
 		if encoded, answered := answer.Holders[uint32(id)]; answered {
 			books[id] = new(view.Steward)
 			if err := codec.Skim(encoded, books[id]); err != nil {
-				return nil, fmt.Errorf("the books of steward %s cannot be read: %w", p.Stewards[id].Name, err)
+				return nil, nil, fmt.Errorf("the books of steward %s cannot be read: %w", p.Stewards[id].Name, err)
 			}
 		}
 	}
-	return books, nil
+	return books, answer.Unreachable, nil
 }

@@ -118,6 +118,14 @@ func CopyCharges(old, next *plan.Plan, books Books) {
 	keepDetours(next)
 }
 
+// SpareThoseInTouch leaves a change's own detours only to the edges that are named as silent. If there are none, no second plan need follow it.
+func SpareThoseInTouch(next *plan.Plan, silent []string) {
+	next.Detours = slices.DeleteFunc(next.Detours, func(d plan.Detour) bool {
+		return d.Since.Version == next.Version && !slices.Contains(silent, next.Nodes[d.Node].Name)
+	})
+	keepDetours(next)
+}
+
 func unknownCharge(p *plan.Plan, name string, links []unit.LinkID) plan.FormerPath {
 	narrowest := slices.MinFunc(links, func(a, b unit.LinkID) int { return cmp.Compare(p.Links[a].Capacity, p.Links[b].Capacity) })
 	return plan.FormerPath{Name: name, Links: links, Bound: narrowest, Kbps: p.Links[narrowest].Capacity}
