@@ -71,7 +71,9 @@ The audit's night ran on real processes, once for each build, on four cores of a
 ## What chaos found
 
 Two of the first 150 seeds with outages failed, both by a forecast that never ended. In one, chaos took the inventory away by hand within the three seconds, which no command does. In the other it had added an edge that the inventory lacked, and the lingering forecast was appended to that edge's paths for good.
+A later seed had a request in the very step that brought a new plan, which was refused by the forecasts of the one before. Such a request is now not weighed.
 The checker allows the first class a `KEPT` only if all that may outlast the time could fill 95% of the link, and never for a renewal. That sum includes what has been released, so it is loose. The stories and the audit hold the refusals to the true sums.
+Chaos runs the turns among its other faults, but only the stories judge their order.
 
 `turns.pml` was written after the code, and found nothing.
 

@@ -12,6 +12,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
 )
 
@@ -291,6 +292,21 @@ func TestAProtectListKeepsRoomForAnEdgeThatHasNotHeardOfALinksState(t *testing.T
 			s.failf(check.Overbooked, "after the repair, the east books %d kbps beside the dead edge's films", room)
 		}
 		revive()
+	})
+}
+
+func TestKnownIssueAnEdgeThatHasThePlanPassesForOneThatHasHeardOfALinkDown(t *testing.T) {
+	knownBreach(t, func() *topology.Topology { return withProtection(twoHubs()) }, check.Overbooked, func(s *stage, hearsOthers bool) {
+		east, _ := placement.LinkNamed(s.Plan(), "EAST/east")
+		s.obtain(time.Second, "a film", silentEast, s.request("vod", silentUse, 2*time.Minute))
+		s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool {
+			statement, is := m.(*wire.Statement)
+			return to == silentEast && (!hearsOthers || is && statement.Group.Steward == s.Plan().Links[east].Steward)
+		}
+		s.SetLinkDown(east, true)
+		s.Run(300 * time.Millisecond)
+		s.settleDetours()
+		s.promise(s.roomAt(liveWest) <= unit.Gbps-silentUse, check.Overbooked, "the west books the room that the film takes")
 	})
 }
 
