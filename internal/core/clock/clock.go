@@ -221,7 +221,7 @@ func (c *Clock) offWalls(sign unit.Time, most time.Duration) time.Duration {
 
 // View describes the clock.
 func (c *Clock) View() view.Clock {
-	return view.Clock{Now: c.now, Trusted: c.trusted, Offset: c.offset(), Measured: c.meter.rate.Span > 0, GainPPM: int64(c.meter.rate.Gain)}
+	return view.Clock{Now: c.now, Trusted: c.trusted, Disputed: c.Disputed(), Offset: c.offset(), Measured: c.meter.rate.Span > 0, GainPPM: int64(c.meter.rate.Gain)}
 }
 
 // Disputed reports whether the clock is untrusted although peers have answered.

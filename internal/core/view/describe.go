@@ -22,6 +22,7 @@ func (v *Edge) Hinder(ended Stage, diskStalled, clockDisputed, clockTrusted bool
 func (v *Edge) SetPlan(p *plan.Plan, heard plan.Rank) {
 	self := &p.Nodes[v.Node]
 	v.Plan, v.PlanBehind, v.PlanUnheard = p.Version, heard.After(p.Rank()), heard == plan.Rank{} && len(self.Peers) > 0
+	v.Clock.Disputed = v.Clock.Disputed && p.Allows(plan.GrowthFeatures)
 	v.Pathless = self.State == plan.Active && self.IsEdge() && len(self.Paths) == 0
 }
 

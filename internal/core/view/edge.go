@@ -146,7 +146,9 @@ type Overdue struct {
 }
 
 // ClockSuspect reports whether something speaks against the node's clock, as opposed to its not having heard the time.
-func (e *Edge) ClockSuspect() bool { return e.Obstacle == AwaitsClock }
+func (e *Edge) ClockSuspect() bool {
+	return e.Obstacle == AwaitsClock || e.Obstacle == AwaitsDisk && e.Clock.Disputed
+}
 
 // Tenant is what one tenant has at an edge.
 type Tenant struct {

@@ -22,6 +22,8 @@ type Clock struct {
 
 	Measured bool  `pb:"4"`
 	GainPPM  int64 `pb:"5"` // How much the oscillator gains, once Measured.
+
+	Disputed bool `pb:"6" since:"8"` // Something speaks against it.
 }
 
 // Account is an edge's standing with one steward, as the edge sees it.

@@ -9,7 +9,7 @@ import (
 	"headroom/internal/lab/sim/world"
 )
 
-func TestKnownIssueAStalledDiskHidesASuspectClock(t *testing.T) {
+func TestAStalledDiskHidesNoSuspectClock(t *testing.T) {
 	scriptOn(t, withOneMachine, 1, func(s *stage) {
 		s.stock(holder, 1)
 		booked := s.request("out", unit.Mbps, time.Minute)
@@ -19,8 +19,8 @@ func TestKnownIssueAStalledDiskHidesASuspectClock(t *testing.T) {
 		s.Machines[holder].Disk.SetHealth(world.Stalled)
 		s.Ask(holder, call.Request{Op: call.Release, ID: booked.ID}, func(*call.Answer) {})
 		s.within(10*time.Second, "the disk is called stalled", func() bool { return s.Check.Edge(holder).DiskStalled })
-		if s.Check.Edge(holder).ClockSuspect() {
-			s.fatalf("the clock still reads as suspect, so the issue is fixed")
+		if !s.Check.Edge(holder).ClockSuspect() {
+			s.fatalf("the clock no longer reads as suspect")
 		}
 	})
 }
