@@ -20,11 +20,10 @@ import (
 )
 
 // comeback is homes that all connect within a second, as after a restart. Each hangs up and tries again whenever it
-// has waited for homePatience, and stays once it is admitted. Its time counts from the restart, and a failure is a home that never got in.
-const (
-	comeback     = "comeback"
-	homePatience = 2 * time.Second
-)
+// has waited for as long as its crowd does, and stays once it is admitted. Its time counts from the restart, and a failure is a home that never got in.
+const comeback, hastyComeback = "comeback", "hasty-comeback"
+
+var homePatience = map[string]time.Duration{comeback: 2 * time.Second, hastyComeback: 700 * time.Millisecond}
 
 func (c *crowding) comeBack(ctx context.Context) {
 	ctx, cancel := context.WithDeadline(ctx, c.Until)
@@ -32,12 +31,12 @@ func (c *crowding) comeBack(ctx context.Context) {
 	var homes sync.WaitGroup
 	for range c.callers {
 		homes.Go(func() {
-			for next := c.From.Add(rand.N(time.Second)); ; next = next.Add(homePatience) {
+			for next := c.From.Add(rand.N(time.Second)); ; next = next.Add(homePatience[c.name]) {
 				if sleepUntil(ctx, next); ctx.Err() != nil {
 					c.failures.Add(1)
 					return
 				}
-				if conn := c.getIn(ctx, next.Add(homePatience)); conn != nil {
+				if conn := c.getIn(ctx, next.Add(homePatience[c.name])); conn != nil {
 					c.admitted.add(time.Since(c.From))
 					<-ctx.Done()
 					_ = conn.Close() // The run is over.

@@ -48,6 +48,7 @@ var allCrowds = []crowd{
 	{"grpc-storm", bench.Unary, 512, saturated},
 	{waves, bench.JSON, 100, saturated},
 	{comeback, bench.JSON, 7500, saturated},
+	{hastyComeback, bench.JSON, 7500, saturated},
 }
 
 // waves is a storm whose callers begin their handshakes together, some time after they have connected.
@@ -157,7 +158,7 @@ func becomeCrowd(orders string) (err error) {
 	}
 	_ = socket.MakeRoom(2 * c.callers) // With a lower limit, the crowd only stalls now and then.
 	switch ctx := context.Background(); {
-	case c.name == comeback:
+	case homePatience[c.name] != 0:
 		c.comeBack(ctx)
 	case c.rate == saturated:
 		err = c.storm(ctx)

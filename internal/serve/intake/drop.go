@@ -3,6 +3,7 @@ package intake
 import (
 	"errors"
 	"maps"
+	"net"
 	"slices"
 	"syscall"
 	"time"
@@ -10,14 +11,19 @@ import (
 
 // DropAll closes every connection that has been made so far, even one that still waits in the kernel's queue.
 func (l *Listener) DropAll() error {
-	raw, err := l.inner.(syscall.Conn).SyscallConn()
-	if err != nil {
+	inner := l.inner.(*net.TCPListener)
+	raw, err := inner.SyscallConn()
+	if err := errors.Join(err, inner.SetDeadline(start)); err != nil {
 		return err
 	}
+	l.lobby.door.Lock()
+	defer l.lobby.door.Unlock()
+	defer inner.SetDeadline(time.Time{}) //nolint:errcheck // It fails only once the listener is closed.
 	var failure error
 	err = raw.Control(func(fd uintptr) { failure = emptyQueue(int(fd)) })
 	l.mu.Lock()
 	l.droppedAt.Store(int64(sinceStart()))
+	l.emptyLobby()
 	open := slices.Collect(maps.Keys(l.open))
 	l.mu.Unlock()
 	for _, c := range open {

@@ -45,6 +45,7 @@ type Listener struct {
 	evictions, waits SparseLog
 	droppedAt        atomic.Int64 // This is sinceStart at the last DropAll.
 
+	lobby  lobby
 	rounds rounds
 	turns  *socket.Slicer // These are for connections that have had their slice.
 
@@ -65,15 +66,17 @@ type Listener struct {
 
 // Listen takes over a TCP listener. On one core, a burst of handshakes makes way for the answers, which may be nil.
 func Listen(inner net.Listener, maxConnections int, strangers *Party, answers *socket.Foreground, log *slog.Logger) (*Listener, error) {
-	l := &Listener{inner: inner, limit: maxConnections, strangers: strangers, shaking: NewLine(), open: map[*Conn]*list.Element{}, parties: map[*Party]*list.List{}}
+	l := &Listener{inner: inner, limit: maxConnections, strangers: strangers, shaking: NewLine(), lobby: newLobby(maxConnections), open: map[*Conn]*list.Element{}, parties: map[*Party]*list.List{}}
 	l.evictions.Log, l.waits.Log = log, log
-	// Half of the room is for files and peers. The first callers do not wait for it, and a failure costs only time.
+	// Half of the room is for the lobby, files and peers. The first callers do not wait for it, and a failure costs only time.
 	go func() { _ = socket.MakeRoom(2 * maxConnections) }()
 	parts := []io.Closer{inner}
 	l.close = sync.OnceValue(func() (err error) {
 		l.mu.Lock()
 		l.closed = true
+		l.emptyLobby()
 		l.mu.Unlock()
+		close(l.lobby.closing)
 		for _, part := range parts {
 			err = errors.Join(err, part.Close())
 		}
@@ -89,9 +92,11 @@ func Listen(inner net.Listener, maxConnections int, strangers *Party, answers *s
 	}
 	l.rounds.looks, l.turns, l.calls = newTurns(nil, 1), newTurns(nil, 1), newTurns(nil, 1)
 	l.accepts, l.handshakes = newTurns(nil, acceptsInTurn), newTurns(answers, 1)
+	l.lobby.turns = newTurns(nil, lobbyIntake)
 	if failed != nil {
 		return nil, errors.Join(failed, l.Close())
 	}
+	go l.fillLobby()
 	return l, nil
 }
 
@@ -101,11 +106,10 @@ func (l *Listener) Close() error { return l.close() }
 // Accept waits for a connection, and then for a place for it.
 func (l *Listener) Accept() (*Conn, error) {
 	l.awaitAcceptsTurn()
-	inner, err := l.inner.Accept()
+	c, err := l.next()
 	if err != nil {
 		return nil, err
 	}
-	c, err := newConn(l, inner.(*net.TCPConn))
 	for waited := false; err == nil; {
 		var placed bool
 		var idlest *Conn
@@ -126,7 +130,7 @@ func (l *Listener) Accept() (*Conn, error) {
 			time.Sleep(lookForRoomEvery)
 		}
 	}
-	return nil, errors.Join(err, inner.Close())
+	return nil, errors.Join(err, c.Conn.Close())
 }
 
 // place gives c a place, or else names the connection that should make way, if there is one.

@@ -82,7 +82,7 @@ func (l *Listener) awaitHandshakesTurn(evicted <-chan struct{}, gone func() bool
 	return true
 }
 
-// awaitAcceptsTurn also lets the waiting handshakes go first, so that connections for which there is no time yet stay in the kernel's queue.
+// awaitAcceptsTurn also lets the waiting handshakes go first, so that connections for which there is no time yet take no places.
 func (l *Listener) awaitAcceptsTurn() {
 	l.accepts.Wait()
 	l.shaking.Enter()

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http/httptest"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -83,7 +84,9 @@ func (p *crowded) serve() {
 func isAnswered(conn net.Conn) bool {
 	const handshakeRecord = 22
 	var kind [1]byte
-	must(conn.Read(kind[:]))
+	if _, err := conn.Read(kind[:]); !errors.Is(err, io.EOF) {
+		must(0, err)
+	}
 	return kind[0] == handshakeRecord
 }
 
@@ -113,18 +116,39 @@ func TestHandshakesThatStallHoldUpNoOther(t *testing.T) {
 	}
 }
 
-// So under a lasting overload, each handshake goes to the client that is nearest to giving up. `edge crowds` shows what follows.
-func TestKnownIssueANewClientWaitsBehindTheKernelsWholeQueue(t *testing.T) {
+// turnOfNewest lets some clients queue behind one that may have given up. It returns how many handshakes come before the last one's, and the first one's.
+func turnOfNewest(t *testing.T, givesUp bool) (newest, oldest int) {
+	t.Helper()
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // A second thread could be held up with any number of the earlier ones.
 	p := newCrowded(t)
-	for range places - 1 {
-		p.greet()
-	}
-	newest := p.greet().LocalAddr().String()
-	p.serve()
-	for before := range places / 4 {
-		if <-p.shaken == newest {
-			t.Fatalf("it waited for only %d: remove its row from docs/known-issues.md", before)
+	if first := p.greet(); givesUp {
+		if err := first.CloseWrite(); err != nil {
+			t.Fatal(err)
 		}
+	}
+	var clients, served []string
+	for range queued {
+		clients = append(clients, p.greet().LocalAddr().String())
+	}
+	for p.serve(); len(served) < queued; {
+		if address := <-p.shaken; slices.Contains(clients, address) {
+			served = append(served, address)
+		}
+	}
+	return slices.Index(served, clients[queued-1]), slices.Index(served, clients[0])
+}
+
+const queued = 24
+
+// In order, each handshake would go to the client that is nearest to giving up. `edge crowds` shows what follows.
+func TestWhileClientsGiveUpTheNewestGoFirst(t *testing.T) {
+	if newest, oldest := turnOfNewest(t, true); newest > queued/2 || oldest > queued/2 {
+		t.Errorf("of %d clients, the newest waits for %d and the oldest for %d", queued, newest, oldest)
+	}
+}
+
+func TestPatientClientsAreServedInOrder(t *testing.T) {
+	if newest, oldest := turnOfNewest(t, false); newest < queued*3/4 || oldest > queued/4 {
+		t.Errorf("of %d clients, the newest waits for %d and the oldest for %d", queued, newest, oldest)
 	}
 }

@@ -44,7 +44,7 @@ type limits struct {
 
 func limitsFor(memory int64, files uint64) limits {
 	memory = min(max(memory, leastMemory), connectionsMemory)
-	// Clients may have at most half of the descriptors, so that the log and the peers never go short.
+	// Clients may have at most half of the descriptors, and an eighth more while they wait for a place, so that the log and the peers never go short.
 	connections := int(min(uint64(maxConnections*memory/connectionsMemory), files/2))
 	memory = min(memory, ampleMemory)
 	return limits{

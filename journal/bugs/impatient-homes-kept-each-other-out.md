@@ -1,0 +1,28 @@
+# Homes that retried within a second kept each other out
+
+After a restart, 7,500 homes connect at once. If each hangs up after 0.7 s and tries again, [most never got in](../crowds-at-the-door.md#homes-that-give-up).
+
+**Cause.** The kernel's queue is served in order, and it grows until its oldest client is about to give up. So every handshake went to a client that would not stay for the answer.
+
+| Option | Verdict |
+| --- | --- |
+| A short kernel's queue | Every larger burst would wait a second for its next SYN. |
+| Close whoever has waited long | Callers that would have waited get an error. |
+| Set old connections aside, and look again later | They come back as one queue, so it only moves the patience at which this happens. |
+| A lobby for the head of the queue, newest first, which hands on those that have gone | **It gained nothing.** Passing a dead connection through TLS cost so much that the oldest had always gone, and the newest never had a turn. |
+| **The same, but the lobby closes those itself, and serves the newest only while its newer half is still there** | Chosen. |
+
+The lobby holds a quarter as many connections as there are places, and evicts nobody. It is served in order unless a client has given up in the last second. Even then every fourth turn goes to the oldest, unless the lobby is still being cleared.
+
+These are single runs of `edge -only hasty-comeback crowds` on four cores of a busy machine. In the first two rows the crowd used plain X25519, which costs it less.
+
+| The edge has | Before | The first lobby | Now |
+| --- | --- | --- | --- |
+| Half a core: homes left out after 25 s | 6,175 | 6,288 | 750 |
+| A core: the p99 of the time until a home was in | 11.0 s | 7.2 s | Not run |
+| A core, and a crowd that saturates its own three: left out after 20 s | 5,826 | 7,002 | **6,861** |
+
+**The last row is no better, and may be worse.** The crowd is then too slow to finish a handshake in the time that the lobby leaves it, which is about a tenth of a second. Homes that are that far away would fare the same.
+The case has not been run with a crowd that has enough cores. The steady caller's p99 was 29 ms in the first row, for 15 before, since handshakes now succeed. With the first lobby, `storm` admitted 1,400 and 1,542 a second, for 1,307 and 1,595.
+
+**Tests.** `TestWhileClientsGiveUpTheNewestGoFirst` replaces the known issue's, and `TestPatientClientsAreServedInOrder` holds the other side.
