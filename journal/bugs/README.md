@@ -641,6 +641,7 @@ A story is listed once, under the subject of its title.
 - [Behind nginx, some rejections reached a Go caller as `Unavailable`](goaway-hides-rejections.md)
 - [Calls that waited for room killed an edge, or outlived their Release](calls-wait-for-room.md)
 - [Health checks filled a node's memory](health-checks-filled-a-nodes-memory.md)
+- [Homes that retried within a second kept each other out](impatient-homes-kept-each-other-out.md)
 - [HTTP/1.1: a request had two minutes to arrive, and an answer waited for the next request](http1-deadlines.md)
 - [Load that should be slowed was refused](load-is-refused.md)
 - [Proxies end watches, stall renewals and cut streams](proxies-end-streams.md)
