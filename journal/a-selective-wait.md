@@ -35,4 +35,4 @@ A wide margin costs few waits, so it is 4. The last column was therefore tuned o
 ## The aim that cannot be met
 
 The aim was that under 0.5% of requests wait. Every request that would be falsely rejected must wait, so the share cannot be much below the plain callers' rate of false rejects, which is 0.9% in the last column.
-It came to between 1.2 and 1.7 times that rate in most runs. The aim came from seeds with 0.26%. Only hints or low starts make fewer wait.
+It came to between 1.3 and 1.8 times that rate in the six scenarios. The aim came from seeds with 0.26%. Only hints or low starts make fewer wait.

@@ -26,7 +26,7 @@ The steward gives each class the free capacity that is worth less anywhere else,
 These parts come from the first design. A hint is use that has begun early, so it costs no message while slack stays in its band. It guards nothing, and retries come first. A link that rations its retries serves no hint.
 An edge keeps 1,024, shared among tenants and their tokens by the rule for waits.
 
-A hint does not go through `barred`, as it did then. That function now takes a request for a restored reservation's ask to renew, and would let a hint draw the room that is kept for those. A steward also counts its loans to restored use as taken.
+A hint does not go through `barred`, as it did then. That function now takes a request for a restored reservation's ask to renew, and a hint is no such ask. I could not make that do harm in a test. A steward also counts its loans to restored use as taken. Without that, a hint stripped the other edges for a part of its rate.
 
 ## What I got wrong
 
@@ -58,7 +58,7 @@ The first design's figures are from another model, with 400 edges and 5,014 a mi
 | Give no hints, and another gives a false one for each request | 3,056 | 1.17 | 5,433 |
 | Give no hints, and another gives false ones of 40 times the size, for 2% of requests | 3,056 | 0.87 | |
 
-So one caller's false hints cost plain callers 8%, as before, and no longer undo the gain. The last two counts are equal by chance. When half of the callers hint, all 976 together are fewer than the other half's 1,414 without.
+So false hints no longer undo the gain, though one caller's still cost plain callers 8%, as before. The last two counts are equal by chance. When half of the callers hint, all 976 together are fewer than the other half's 1,414 without.
 
 A lead that varies widely is what remains. Such a hint really must hold its slack for 300 ms on average, and a table cannot know more than its caller does. False hints also cost messages: each is fetched, given up and handed back.
 

@@ -31,7 +31,7 @@ None of this touches a link whose callers have no such option. A `Reserve` with 
 ## What it costs, and what is left
 
 About 7% of streams start low, and two thirds of them are raised, in 11 ms at the median. The simulator repeats only once, so the rest stay low.
-A link that is past 95% now admits many more streams at 2 Mbps, so all rejects fall by over half, while the bandwidth that new streams carry falls by about 2%.
+A link that is past 95% now admits many more streams at 2 Mbps, so all rejects fall by about half. I first read that new streams carried 2% less, but the judge had left the raises out. In `evening` they carry 97.9% of what the ideal broker does, which raises nothing.
 
 The rejects that remain are on the few links that are asked for more than they have, at 91% to 94% full. There even 2 Mbps for each sharer is about all that is free.
 At 400 edges `backbone` misses the aim with 1,239 a million. Two thirds of those are on one link of 16 Gbps with 400 sharers, which had 2.7 Mbps free for each. Low starts had filled it from 79% to 93%, so the gain uses up its own room.

@@ -279,7 +279,11 @@ func TestAHintHoldsSlackOnlyWhileItsCallersRequestsUsuallyCome(t *testing.T) {
 }
 
 func TestHintsTakeNoRoomFromWhatABreakHasRestored(t *testing.T) {
-	renewals := map[bool]int{}
+	type result struct {
+		quota    unit.Kbps
+		renewals int
+	}
+	results := map[bool]result{}
 	for _, hinting := range []bool{false, true} {
 		c := newCluster(t, network{})
 		held := c.openSessions("tv", 60)
@@ -296,9 +300,26 @@ func TestHintsTakeNoRoomFromWhatABreakHasRestored(t *testing.T) {
 				t.Fatalf("%s is confirmed, although nobody has asked to renew it", r.ID)
 			}
 		}
-		renewals[hinting] = len(c.renewSome(held))
+		quota := c.share(0, mainLink).Quota
+		results[hinting] = result{quota, len(c.renewSome(held))}
 	}
-	if renewals[true] != renewals[false] || renewals[false] == 0 {
-		t.Errorf("%d sessions renew beside hints, and %d without", renewals[true], renewals[false])
+	if with, without := results[true], results[false]; with.renewals != without.renewals || with.renewals == 0 || (with.quota-without.quota)/sessionRate != 0 {
+		t.Errorf("beside hints the edge has %+v, and without them %+v", with, without)
+	}
+}
+
+func TestAnotherEdgesHintDoesNotRecallWhatIsLentForRestoredUse(t *testing.T) {
+	c := newCluster(t, network{})
+	held := c.openSessions("bare", 30)
+	c.doubt()
+	c.Run(time.Second)
+	free := 1000*mbps - c.share(0, mainLink).Fenced
+	c.send(1, hintFor(c.reserve("bare", free-200*mbps)))
+	c.Run(notice)
+	if s := c.share(1, mainLink); s.Quota > 200*mbps {
+		t.Errorf("the hint does not fit beside the loan, and yet its edge has been given %+v", s)
+	}
+	if renewed := c.renewSome(held); len(renewed) != len(held) {
+		t.Errorf("%d of %d sessions renew at their first try", len(renewed), len(held))
 	}
 }

@@ -15,10 +15,10 @@ import (
 // HintClass is what a hint's slack is worth, in steps of hintClassRatio. Higher is worth more, and no hint has zero.
 type HintClass uint8
 
-const (
-	unlikely    HintClass = 1 // Whatever their sizes, these come after all others.
-	hintClasses           = 16
-)
+const hintClasses = 16
+
+// unlikely hints come after all others, whatever their sizes.
+const unlikely HintClass = 1
 
 func hintClassOf(perSecond float64, rate unit.Kbps) HintClass {
 	if perSecond < likelyHint {

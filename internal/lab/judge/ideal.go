@@ -157,6 +157,9 @@ func (b *broker) report() {
 		if r.Admitted != record.Never {
 			_, rate := t.Held(r)
 			c.actual = t.carried(rate, r.Admitted, r.LiveUntil())
+			if r.Raised() < r.LiveUntil() {
+				c.actual += t.carried(r.Rate-rate, r.Raised(), r.LiveUntil())
+			}
 		}
 		if carried.add(c); !r.Standing() {
 			carriedNew.add(c)

@@ -14,7 +14,9 @@ var hinted = Trial{Name: "hints", machines: true, tenants: true, gateways: true,
 		// Hints that never come true are no fault, so promise 5 holds beside them.
 		s.Boast("west-3", "wide", 3*time.Second)
 		s.Boast("south-2", "local", 3*time.Second)
-		s.cutAround("south-1", func() { s.wait(2); s.wipe("south-1"); s.wait(1) })
+		s.cut("south-1", 3)
+		s.wait(settle)
+		s.cutAround("south-1", func() { s.wait(1); s.wipe("south-1"); s.wait(1) })
 		s.wait(1)
 		s.endFence("south-1")
 		s.kill(s.Leader("tight"), 1)
