@@ -12,7 +12,7 @@
 
 The plan has one field, with three lists of names. A flag on each node and each class would have touched more code, and a link's own limits are copies of classes, which would have carried the flag along.
 
-Chaos draws the setting from a generator of its own, in three seeds of seven, and again with each change of the plan. So a seed must tell the same story with and without it, and a test compares the two digests. The checker holds the flag of every rejection against the plan.
+Chaos draws the setting from a generator of its own, in three seeds of seven, and again with each change of the plan. So a seed must tell the same story with and without it, and a test compares a digest of every answer and its time. The world's own digest was tried first, and differs, although every count is the same. The checker holds the flag of every rejection against the plan.
 
 **A wrong guess:** that every rejection passes through one function of the desk. An edge that has yet to take up its log has no desk, and rejects a Reserve elsewhere. A trial would have refused customers during every slow start. The tests on real processes had passed; a search for every place that makes a rejection found it.
 
@@ -23,7 +23,7 @@ Passing a viewer whose edge is dead was considered, since the gateway's director
 ## An advice is a lease
 
 A session without a booking has no expiry, so nothing would end it if its edge fell silent and enforcement began. Each advisory rejection therefore counts for one ttl, as an admit does.
-The ask is one more step of the renewer, so it shares batches. A goroutine and a call for each session was simpler, but a model that is badly wrong leaves most sessions unbooked.
+The ask is one more step of the renewer, so it shares batches. A goroutine and a call for each session was simpler, but a model that is badly wrong leaves most sessions unbooked. With 30,000 unbooked sessions in one client, none was lost in 70 s, and all had ended 9.9 s after enforcement was applied.
 
 - A refused change returns success, since callers take an error to mean that they must not send. The owner then has no channel for a later refusal, so enforcement ends the whole session.
 - An expired id is dead for a minute or two, and answers with an error and not a rejection. The session allows for that only after its own lapse or change. Otherwise a Release by somebody else would never end it.

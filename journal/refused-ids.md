@@ -25,3 +25,17 @@ A series for each link, class and reason of each edge could be 400 × 30 × 8 ×
 Prometheus's `increase` misses a new series' first value. In the test, 1,000 of 1,200 refusals come before the first scrape. The dashboard's tables add that value back. Showing zero for a series' first minute would have done without that, but only if the scrapes are closer than a minute.
 
 Each query is tested against a real Prometheus. The file has never been loaded into Grafana itself, since no build of it was at hand.
+
+## What it costs
+
+By itself the feed takes 0.9 µs and 327 bytes of garbage for a new id, and 0.1 µs for a retry. In a profile of a storm, the older list of each owner's rejections took twice as much as the feed. That list now copies its strings in one piece, and reuses an evicted owner's room, which took it from 1.7 to 1.0 µs and from 339 to 105 bytes for a new owner.
+
+These are the admits' p99 in ms beside 50,000 rejections a second, with [the manual's method](../docs/figures.md#a-storm-of-rejections). The first row has six runs, and the others three. The last has all other changes of those hours too.
+
+| | The same 1,000 ids | All new | All new, and exported |
+| --- | --- | --- | --- |
+| Before the feed, at 029cd803 | 2.6 to 3.5 | 3.1 to 4.4 | |
+| With the feed | 2.5 to 3.5 | 3.6 to 4.3 | 4.7 to 5.8 |
+| And the cheaper list | 2.8 to 3.3 | 3.6 to 4.4 | 4.6 to 5.7 |
+
+So the feed is within the noise, and the cheaper list's gain does not show from outside. **Exporting such a storm does slow answers**, by about 1 ms at p99, which misses the aim. The edge then also builds and encodes 50,000 messages a second. Resting between pages would spare the answers and lose more of the storm. Encoding straight from the ring is the next thing to try.
