@@ -130,6 +130,9 @@ func (n *Node) flushAll() {
 	wake = min(wake, n.clock.Poll(n.ping), n.remind(), n.fetchPlan(), n.keepWarm(), n.showAlive(), n.weighNews(), n.watchReach())
 	r.copiesAt = n.keeper.Flush(now)
 	wake = min(wake, n.shelf.Flush())
+	if n.edge != nil && n.edge.Needed() {
+		n.host.InquireAhead()
+	}
 	n.host.WeighDuty(n.stopping, n.Stalled())
 	n.tellEdge()
 	r.othersAt = min(wake, n.host.Flush(n.savePlan), n.fillOutline())

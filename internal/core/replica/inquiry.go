@@ -68,6 +68,16 @@ func (h *Host) Inquires(leader unit.NodeID, g wire.Group, m wire.Message) bool {
 	return false
 }
 
+// InquireAhead is for a standby, which no steward speaks to before its takeover. By then its leader could no longer answer.
+func (h *Host) InquireAhead() {
+	if len(h.hosts) != 1 {
+		return
+	}
+	for id := range unit.StewardID(len(h.plan.Stewards)) {
+		h.inquires(h.hosts[0], h.present(id), true)
+	}
+}
+
 // noteReturn looks whether the node has been put to use after draining. No canvass waits for a node that drains.
 func (h *Host) noteReturn() {
 	if returns := h.node(h.Self).Returns; returns != h.hosting.Returns {
