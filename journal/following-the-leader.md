@@ -75,6 +75,35 @@ Of 5,116,381 admits none was lost or revived, every request's events agreed with
 **That run failed at its 197th takeover,** with "the clean stop refused 4 reserves". The record was not kept, so the cause is inferred from the logs. The trial was behind its schedule, and killed the next leader about 20 ms after the halves had paired.
 A round ended only then, and was charged every call that was sent before its end, so the clean stop got those that the kill caught in flight. A call now goes to the next round if it was sent in the last 100 ms before that began, and was still unanswered. The error also shows the call.
 
+### What `handed_over` gains by itself
+
+On a quiet machine, three runs of six takeovers each went by turns with and without it.
+
+| | The nine silent deaths | The six kills | The three clean stops |
+| --- | --- | --- | --- |
+| With the wait of 100 ms | 636 to 732 ms, median 701 | 22 to 42 ms | 21 to 39 ms |
+| With `handed_over` | 546 to 628 ms, median 581 | 21 to 45 ms | 19 to 27 ms |
+
+What is left of a silent death is the six beats of 100 ms for which the standby listens.
+
+### The second long run
+
+It was on 86d4cb47, with the same seed, on four cores of a machine with a load average of 30 to 50. Builds and tests shared those cores for its first minutes.
+
+| Fault | Takeovers | Median | Longest | Reserves that failed, for each |
+| --- | --- | --- | --- | --- |
+| Kill | 33 | 44 ms | 75 ms | 84 |
+| Lost disk | 34 | 43 ms | 132 ms | 104 |
+| Clean stop | 33 | 37 ms | 91 ms | 0 |
+| Pause | 33 | 600 ms | 644 ms | 3,540 |
+| Cut | 34 | 613 ms | 636 ms | 3,560 |
+| Power loss | 33 | 585 ms | 648 ms | 3,500 |
+
+All 200 passed. Of 5,295,968 admits none was lost or revived, the events of all 5,812,133 requests agreed with their answers, and the tight link reached 100.00% and no more.
+The trial's streams repeat nothing, so every reserve that is sent to a silent leader fails. Its calms had p99s of 27 ms paired and 25 ms alone, which shows only how busy the machine was.
+
+To see that the trial can fail, a leader was built that waits only for its own disk. The short form, at 300 reserves a second, found 221 admits lost and 378 revived.
+
 ### The answers' times
 
 These are from a quiet machine, with `-takeovers 0 -calm 8s`. The four nodes share one disk, so each sync competes with the other edge's and with the backups'.
@@ -84,4 +113,5 @@ These are from a quiet machine, with `-takeovers 0 -calm 8s`. The four nodes sha
 | Not trusted | 2.15 to 2.34 ms | 4.92, 5.92, 4.78, 5.33, 5.88, 5.01 | 1.57 to 1.72 ms | 3.35, 3.44, 3.02, 3.64, 3.37, 3.34 | 1.47, 1.72, 1.58, 1.46, 1.74, 1.50 |
 | Trusted | 2.66 to 2.83 ms | 5.84, 5.48, 5.29, 5.83, 5.42, 5.24 | 2.00 to 2.18 ms | 4.38, 3.72, 3.62, 4.10, 4.07, 3.77 | 1.33, 1.47, 1.46, 1.42, 1.33, 1.39 |
 
-So ten of twelve runs missed 5 ms, and three missed 1.5 times.
+So ten of twelve runs missed 5 ms, and three missed 1.5 times. The calms of the six runs above, which lasted a second and had a reader of events, gave 3.5 to 5.5 ms against 2.5 to 2.9, or 1.39 to 1.92 times.
+The medians differ by about 0.6 ms. An answer waits for the slower of two syncs and for two hops between processes, and the next frame waits for that too. How the 0.6 ms divides among those was not measured, and nor was a pair with a disk for each half.
