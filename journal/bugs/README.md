@@ -454,6 +454,7 @@ A story is listed once, under the subject of its title.
 
 - [A clock stayed trusted although a log proved it to be behind](a-log-from-the-future-left-the-clock-trusted.md)
 - [A clock that came back from the far future stopped the log](a-clock-back-from-the-far-future-stopped-the-log.md)
+- [A deadline that a fast leader had set was not renewed](a-fast-leaders-deadline-was-not-renewed.md)
 - [A neighbour's slow reply passed for time gained](a-neighbours-slow-reply-passed-for-time-gained.md)
 - [A peer that had just been ahead could not show a freeze](a-peer-that-was-ahead-hid-a-freeze.md)
 - [A reboot with a wrong clock barred reads and releases](reboot-with-a-wrong-clock.md)

@@ -27,14 +27,15 @@ func (l *leader) hearAllowance(s *session, t *allocation, a *ledger.Account, lin
 	}
 }
 
-// needsRenewal reports whether a term would move either of an account's deadlines by enough to be worth an operation.
+// needsRenewal reports whether a term would move either of an account's deadlines, on either clock, by enough to be worth an operation.
 func (l *leader) needsRenewal(a *ledger.Account, term ledger.Term) bool {
-	last := term.Now.Add(term.Length)
-	soon := term.Now.Add(term.Short)
 	if term.Short == 0 && a.Shrinks() {
 		return true
 	}
-	return last.Sub(a.Deadline.Horizon) >= l.plan.Renewal()/2 || term.Short > 0 && soon.Sub(a.Soon.Horizon) >= l.plan.Renewal()/2
+	moves := func(d ledger.Deadline, length time.Duration) bool { // A leader with a fast clock may have set its horizon.
+		return max(term.Now.Add(length).Sub(d.Horizon), l.stopwatch()+length-d.Stopwatch) >= l.plan.Renewal()/2
+	}
+	return moves(a.Deadline, term.Length) || term.Short > 0 && moves(a.Soon, term.Short)
 }
 
 // shrink frees all but the allowances of an edge that has let its short deadline pass.

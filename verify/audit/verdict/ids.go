@@ -72,9 +72,10 @@ func splitAtReuse(s story) []story {
 		if over > 0 && op.Call == history.Reserve && op.Outcome == history.Live && min(op.Done, op.Got.Expires) > free {
 			return append([]story{s[:i:i]}, splitAtReuse(s[i:])...)
 		}
-		if op.Outcome == history.Live {
+		switch op.Outcome {
+		case history.Live:
 			over = max(over, op.Got.Expires)
-		} else if op.Outcome == history.Released {
+		case history.Released:
 			over = max(over, op.Sent)
 		}
 	}
