@@ -106,13 +106,25 @@ These are simulated times, with syncs of 0.4 to 0.8 ms and 2 to 2.7 ms a hop. No
 
 | Service returns after | ms |
 | --- | --- |
-| A crash, with 1,600 reservations | 38 |
-| With 100,000 | 56 |
-| With 400,000 | 86 |
+| A crash | 38 |
 | A power loss | 590 to 610 |
 | The leader's disk stalls | 540 to 630 |
 
-The growth is the charging of each reservation to its links, which a standby leaves until it takes over. So the aim of 100 ms holds up to about half a million reservations.
+### A large book
+
+A standby leaves the charging of each reservation to its links until it takes over. The simulator gave 86 ms for 400,000, and I concluded that the aim of 100 ms held up to about that many. Real processes showed that it charges that work too little.
+These are two runs each with a million reservations on three links, five processes on four cores of a busy machine, and one caller who reserves every 2 ms.
+
+| | Took | The caller's p99; longest wait, ms |
+| --- | --- | --- |
+| A crash, with the charging paced like any other long work | | 379 and 448 at the longest |
+| The same with no rest between its slices, since nobody can be served meanwhile | | 214 and 251 |
+| The old leader starts, and pairs again | 3.7 s | 4.9 to 6.4; 11 |
+| It starts with an empty disk, and is refilled | 2.3 s | 5.0 to 6.0; 24 and 41 |
+
+What is left is about 0.15 µs for each reservation, spread over a dozen functions. So **the aim holds up to about 300,000 reservations**, by that slope. To do better, a standby would have to keep the sums of its links as it replays, which is most of a running edge.
+
+### An edge without a standby
 
 An edge without a standby was to pay nothing. `benchmarks/steps -count` gives these instructions for one step of its core, of which a request needs two. The last column adds what that change gained at a later commit.
 

@@ -237,10 +237,17 @@ func (r *Runner) advanceJob() {
 
 // runJob gives the job a turn, which is enough for a small log.
 func (r *Runner) runJob() {
-	for turn := r.pacer.LongTurn(promptAdoption); r.job != nil && turn.Lasts(); {
+	least := promptAdoption
+	if r.opensInPlace() {
+		least = work.StepBudget / 4
+	}
+	for turn := r.pacer.LongTurn(least); r.job != nil && turn.Lasts(); {
 		r.advanceJob()
 	}
 }
+
+// opensInPlace reports whether the job opens a half's run. Every caller waits for that, so it takes no rest between its turns.
+func (r *Runner) opensInPlace() bool { return r.opensBy != nil && r.standby != nil }
 
 // drop gives up the start or the run at once. No process may resume it.
 func (r *Runner) drop(answer *call.Answer) {
@@ -355,6 +362,9 @@ func (r *Runner) Flush() unit.Mono {
 		r.env.Read(commitlog.ID)
 	default:
 		wake = r.readAt
+	}
+	if r.opensInPlace() {
+		wake = r.clock.Mono()
 	}
 	judgeAt := unit.Never
 	if r.judging != nil {
