@@ -114,7 +114,9 @@ func (c *Checker) tookWish(o *op, a *call.Answer, bound *op) {
 			since = min(since, r.wishes.keptFor)
 		}
 	}
-	r.wishes.last, r.wishes.keptFor = o, since
+	if last := r.wishes.last; last == nil || last.order <= o.order || last.process == o.process { // Otherwise a paused leader answers after its successor.
+		r.wishes.last, r.wishes.keptFor = o, since
+	}
 }
 
 // standing checks what an answer that admits nothing says of the id.
@@ -125,7 +127,7 @@ func (c *Checker) standing(o *op, a *call.Answer) {
 		c.missing(o, r, "is not shown as standing")
 		return
 	}
-	alone := len(r.open) == 1 && k != nil && k.revision.SameLife(a.Standing.Revision)
+	alone := len(r.open) == 1 && k != nil && k.latest <= o.order && k.revision.SameLife(a.Standing.Revision)
 	if alone && (a.Standing.Revision != k.revision || a.Outcome == call.Overtaken && !a.Waited && a.Standing.Expires != k.expires) {
 		c.Fail(Undone, "n%d does not admit sequence %d of %s, and yet changes it to %+v", o.edge.id, o.Sequence, r.id, *a.Standing)
 	}
