@@ -14,7 +14,16 @@ After a restart, 7,500 homes connect at once. If each hangs up after 0.7 s and t
 
 The lobby holds a quarter as many connections as there are places, and evicts nobody. It is served in order unless a client has given up in the last second. Even then every fourth turn goes to the oldest, unless the lobby is still being cleared.
 
-These are single runs of `edge -only hasty-comeback crowds` on four cores of a busy machine. In the first two rows the crowd used plain X25519, which costs it less.
+These are three runs each of `edge -only hasty-comeback -window 15s crowds`, by turns on a quiet 32-core machine. The edge had one core.
+
+| | 387bbe94 | e8e2f380 |
+| --- | --- | --- |
+| Homes left out, of 7,500 | 5,538, 5,937, 6,300 | 0, 0, 0 |
+| The p99 of the time until a home was in, s | | 9.2, 10.3, 10.3 |
+| The steady caller's p99 meanwhile, ms | 7.0, 6.7, 7.4 | **12.2, 17.7, 14.5** |
+| Its longest answer, ms | 13, 21, 12 | 21, 98, 26 |
+
+The design was chosen by single runs on four cores of a busy machine. In the first two rows the crowd used plain X25519, which costs it less.
 
 | The edge has | Before | The first lobby | Now |
 | --- | --- | --- | --- |
@@ -23,6 +32,6 @@ These are single runs of `edge -only hasty-comeback crowds` on four cores of a b
 | A core, and a crowd that saturates its own three: left out after 20 s | 5,826 | 7,002 | **6,861** |
 
 **The last row is no better, and may be worse.** The crowd is then too slow to finish a handshake in the time that the lobby leaves it, which is about a tenth of a second. Homes that are that far away would fare the same.
-The case has not been run with a crowd that has enough cores. The steady caller's p99 was 29 ms in the first row, for 15 before, since handshakes now succeed. With the first lobby, `storm` admitted 1,400 and 1,542 a second, for 1,307 and 1,595.
+The steady caller's p99 was 29 ms in the first row, for 15 before. We did not find out how much of that is the lobby, and how much the homes that now get in. With the first lobby, `storm` admitted 1,400 and 1,542 a second, for 1,307 and 1,595.
 
 **Tests.** `TestWhileClientsGiveUpTheNewestGoFirst` replaces the known issue's, and `TestPatientClientsAreServedInOrder` holds the other side.
