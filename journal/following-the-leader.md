@@ -115,3 +115,15 @@ These are from a quiet machine, with `-takeovers 0 -calm 8s`. The four nodes sha
 
 So ten of twelve runs missed 5 ms, and three missed 1.5 times. The calms of the six runs above, which lasted a second and had a reader of events, gave 3.5 to 5.5 ms against 2.5 to 2.9, or 1.39 to 1.92 times.
 The medians differ by about 0.6 ms. An answer waits for the slower of two syncs and for two hops between processes, and the next frame waits for that too. How the 0.6 ms divides among those was not measured, and nor was a pair with a disk for each half.
+
+## The audit
+
+The [independent check](../verify/audit/README.md) has seven trials with three paired edges. It takes the two halves' answers as one edge's, and a fault of one half as none of that edge.
+
+Six of them first ran two at a time, on four cores of a machine with a load average of up to 100. The load itself then stalled for seconds, and every target of time was missed. No call was lost and nothing was overbooked, but two other checks failed.
+
+- One `fence end` was called empty, since no look at the stewards had shown the fence in the second before it. That did not recur.
+- 45 answers were called a usurper's. The examples were at two edges. At the one whose logs I read, the half had taken over 0.6 s before them, and the load heard its claim 2.9 s after the takeover. The other edge's claims were heard as late.
+  The check had looked for a cause of a takeover only in the 2 s before the claim was heard. It now looks from the half's own last word that it did not lead, which comes every 100 ms. A half that answers and then denies the lead is still caught.
+
+Then all seven ran one at a time on 8d77115e, with another seed. None had a violation or a settled false reject. The disk was too slow for their p99 to be judged.
