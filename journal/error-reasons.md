@@ -25,8 +25,10 @@ Within a batch the reason is a string. A real `ErrorInfo` there would have every
 
 ## What it breaks
 
-gRPC's `errors.Is` compares whole statuses, details included. The commands of 0.8.0 knew three errors that way, and no longer do. We found no way round that but to leave the detail off those three, since a server cannot tell such a caller from any other.
-The changelog has the step. In the other direction, `reason/older.go` knows the seven messages of 0.8.0, and reads them only where no reason is stated.
+gRPC's `errors.Is` compares whole statuses, details included. The commands of 0.8.0 knew three errors that way, and a fourth for its advice. A server cannot tell such a caller from any other, so at first we only put a step in the changelog.
+That broke the rolling upgrade's promise that both releases' commands work. A model tester ran the real 0.8.0 command: `list --owner` failed at a new gateway, and at an edge that had just started, `topology` said that no edge answered.
+But a server does know whether such a command may still be in use, since `finish-upgrade` ends that. So until then gRPC carries those four with no detail (`message/released.go`). Telling the caller by its user agent would have taken the reason from every program on the same grpc-go.
+In the other direction, `reason/older.go` knows the seven messages of 0.8.0, and reads them only where no reason is stated.
 
 gRPC sends the message again inside the details, in base64. Some clients refuse 8 KiB of headers, so a message is now cut at 2,048 bytes, and not 4,096.
 

@@ -17,7 +17,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/api/reason"
 	"headroom/client"
@@ -152,11 +151,11 @@ func (g *gateway) forOperators(next http.Handler) http.Handler {
 // searching makes a method of a search of the fleet.
 func searching[Q interface{ GetOwner() string }, A any](g *gateway, search func(*client.Directory, context.Context, Q, client.Opener) (*A, error)) func(context.Context, Q) (*A, error) {
 	return func(ctx context.Context, request Q) (*A, error) {
+		info, _ := connect.CallInfoForHandlerContext(ctx)
 		if listing, _ := any(request).(*v1.ListRequest); request.GetOwner() == "" && !listing.GetStranded() {
-			return nil, api.ErrNoRoute
+			return nil, g.noRoute(info.RequestHeader())
 		}
 		defer g.working(ctx)()
-		info, _ := connect.CallInfoForHandlerContext(ctx)
 		authorization := info.RequestHeader().Get("Authorization")
 		if g.TLS != nil && g.parties.of(authorization) == g.parties.strangers { // A made-up token must not reach every edge.
 			if _, refusal := g.tryToken(ctx, authorization, v1.DirectoryService_GetDirectory_FullMethodName, nothingNew); refusal != nil {

@@ -15,6 +15,7 @@ import (
 	"headroom/api/reason"
 	"headroom/client"
 	"headroom/internal/serve/intake"
+	"headroom/internal/serve/message"
 	"headroom/internal/serve/uplink"
 )
 
@@ -92,12 +93,19 @@ func (g *gateway) serve(w http.ResponseWriter, r *http.Request) error {
 		return nil
 	}
 	if strings.HasPrefix(r.URL.Path, admissionPrefix) {
-		return api.ErrNoRoute
+		return g.noRoute(r.Header)
 	}
 	if to, err = g.anySpeaker(r.Context(), to); err != nil {
 		return err
 	}
 	return g.forward(w, r, to)
+}
+
+func (g *gateway) noRoute(request http.Header) error {
+	if isGRPC(request.Get("Content-Type")) && !g.Topology.Directory().ServesEnsure() {
+		return message.AsReleased(api.ErrNoRoute)
+	}
+	return api.ErrNoRoute
 }
 
 // isAnotherAccounts reports whether a call must not pass at its node for one that the gateway's own account has made without a token.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/textproto"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -75,6 +76,9 @@ func (e *explainer) explainFields(prefix string) {
 		return
 	}
 	s := status.Convert(ReadStatus(func(name string) string { return strings.Join(header[key(name)], "") }))
+	if slices.Contains(comparedWhole, reason.Of(s.Err())) { // It is no library's, so AsReleased has left them off.
+		return
+	}
 	header[key(detailsField)] = []string{binaryField(ofLibrary(s.Code()).Status(s.Message()).Proto())}
 }
 

@@ -60,6 +60,9 @@ func ConnectError(err error) error {
 		why, text = ofLibrary(codes.Code(own.Code())), own.Message()
 	}
 	failure := connect.NewError(connect.Code(why.Code()), errors.New(text))
+	if isUnstated(err) {
+		return failure
+	}
 	detail, _ := connect.NewErrorDetail(why.Info()) // Constants can be encoded.
 	failure.AddDetail(detail)
 	return failure
@@ -98,7 +101,11 @@ func AppendStatus(fields []string, err error) []string {
 	why, text := reason.Split(err)
 	text = strings.ToValidUTF8(text[:min(len(text), MaxStatusBytes)], "?")
 	text = strings.Trim(text, " ") // HTTP/2 forbids it at either end of a value.
-	return append(fields, "grpc-status", strconv.Itoa(int(why.Code())), "grpc-message", escape(text), detailsField, binaryField(&statuspb.Status{Code: int32(why.Code()), Message: text, Details: details[why]}))
+	fields = append(fields, "grpc-status", strconv.Itoa(int(why.Code())), "grpc-message", escape(text))
+	if isUnstated(err) {
+		return fields
+	}
+	return append(fields, detailsField, binaryField(&statuspb.Status{Code: int32(why.Code()), Message: text, Details: details[why]}))
 }
 
 // details has those of each reason, ready to send.

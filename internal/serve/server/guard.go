@@ -21,6 +21,7 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/host/pki"
 	"headroom/internal/serve/intake"
+	"headroom/internal/serve/message"
 	"headroom/internal/serve/operator"
 )
 
@@ -178,6 +179,14 @@ func (g *guard) admit(ctx context.Context, path string, header func(name string)
 		return nil, err
 	}
 	return who.calls(ctx), cmp.Or(g.addressee.check(header), g.half.check(path))
+}
+
+func (g *guard) admitGRPC(ctx context.Context, path string, header func(name string) string) (context.Context, error) {
+	ctx, err := g.admit(ctx, path, header)
+	if err != nil && !g.plan().Allows(plan.GrowthFeatures) {
+		err = message.AsReleased(err)
+	}
+	return ctx, err
 }
 
 // recognize returns the caller if check is sure to pass a call, and otherwise nil. Either way, from now

@@ -98,7 +98,7 @@ func New(c Config) (*Server, error) {
 	web := inStints(guard.againstBrowsers(message.WithReasons(routes.mux)))
 
 	s.http2 = rpc.NewServer(rpc.Config{
-		Guard:           guard.admit,
+		Guard:           guard.admitGRPC,
 		Handler:         web,
 		Shortcut:        routes.shortcuts.offerHTTP2,
 		MaxMessageBytes: api.MaxMessageBytes,
