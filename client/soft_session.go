@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -52,8 +51,8 @@ type SoftSession struct {
 	status   SoftStatus
 	played   *v1.EnsureRequest // A change that fails goes back to this.
 	sequence uint64
-	tenant   string
-	ours     bool
+	ours     bool              // The id may be live by this session's doing,
+	asked    *v1.EnsureRequest // for this wish's class, owner and tenant.
 }
 
 // NewSoftSession begins a session that wishes nothing yet. It calls onChange from its own goroutine, before
@@ -127,7 +126,7 @@ func (s *SoftSession) run() {
 	if s.status.Playing != nil || s.status.Trying {
 		s.report(SoftStatus{})
 	}
-	for end := stopwatch.Now().Add(s.options.Patience); s.ours && stopwatch.Now().Before(end) && mayPass(s.sendRelease(context.Background(), s.releaseRequest())); {
+	for end := stopwatch.Now().Add(s.options.Patience); s.ours && stopwatch.Now().Before(end) && mayPass(s.sendRelease()); {
 		time.Sleep(s.timeout() / 8)
 	}
 }
@@ -144,6 +143,10 @@ func (s *SoftSession) play(status SoftStatus) {
 func (s *SoftSession) report(status SoftStatus) {
 	s.status = status
 	s.onChange(status)
+}
+
+func sameHolder(a, b *v1.EnsureRequest) bool {
+	return a.Class == b.Class && a.Owner == b.Owner && a.Tenant == b.Tenant
 }
 
 // covers reports whether a reservation is one of a wish's options.

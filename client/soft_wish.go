@@ -26,6 +26,11 @@ type softWish struct {
 	expiry time.Time // and the edge states this by its own clock.
 }
 
+const (
+	softLeap = 1 << 32 // Calls that a box made before its restart may yet arrive, with sequences up to this far above the edge's.
+	softAge  = 1 << 42 // No clock is so many milliseconds behind.
+)
+
 var errSoftTimeout = reason.TimedOut.New("the edge did not answer in time")
 
 // timeout bounds each call.
@@ -36,20 +41,28 @@ func (s *SoftSession) keep(terms *v1.EnsureRequest) (err error) {
 	s.raiseSequence()
 	w := &softWish{terms: terms, until: stopwatch.Now().Add(s.options.Patience)}
 	for s.lasts(w) {
-		sent := stopwatch.Now()
-		answer, failure := s.ask(w, reason.Of(err) == reason.Overdue && s.status.Playing == nil)
+		sent, overdue := stopwatch.Now(), reason.Of(err) == reason.Overdue && s.status.Playing == nil
+		// Its old reservation is in the way after a blackout, or if that has another holder. Nothing flows on it.
+		clears := s.ours && (overdue || !sameHolder(s.asked, terms))
+		answer, failure := s.ask(w, clears)
 		if !s.lasts(w) {
 			break
 		}
+		if clears && !mayPass(failure) {
+			s.ours = false
+			continue
+		}
 		if answer.GetOutdated() && s.played == nil { // This box has restarted, with a clock that is behind.
-			s.sequence = answer.GetSequence()
-			s.raiseSequence()
+			s.sequence = answer.GetSequence() + softLeap
 			continue
 		}
 		if err = failure; err == nil {
 			err = s.weigh(w, answer, sent)
 		}
 		s.ours = !isAnothers(err)
+		if overdue && reason.Of(err) == reason.Overdue { // The Release was below the edge's sequence, which this error does not show.
+			s.sequence += softAge
+		}
 		if isOver(err) || err != nil && s.status.Playing == nil && !mayPass(err) {
 			return err
 		}
@@ -88,7 +101,7 @@ func (s *SoftSession) weigh(w *softWish, answer *v1.EnsureResponse, sent time.Ti
 	if held != nil && covers(held, w.terms) {
 		left := answer.GetExpiresIn().AsDuration()
 		w.book(held, sent.Add(left-left/softDriftPart-s.timeout()/4))
-	} else if held != nil || !w.booked.After(now) {
+	} else if held != nil || !w.booked.After(now) || answer.GetRejected() != nil && !answer.GetRejected().GetEarlierMayBeLive() {
 		held, w.booked, w.expiry = nil, time.Time{}, time.Time{}
 		s.raiseSequence() // A repeat is not weighed again.
 	}
@@ -128,13 +141,14 @@ func (s *SoftSession) raiseSequence() {
 	s.sequence = max(s.sequence+1, uint64(max(0, time.Now().UnixMilli())))
 }
 
-// ask sends an Ensure, and gives it up if the wish ends first.
-func (s *SoftSession) ask(w *softWish, overdue bool) (answer *v1.EnsureResponse, err error) {
+// ask sends an Ensure, or a Release if it clears the way, and gives that up if the wish ends first.
+func (s *SoftSession) ask(w *softWish, clears bool) (answer *v1.EnsureResponse, err error) {
 	const usualWait = 200 * time.Millisecond
-	s.ours, s.tenant = true, w.terms.Tenant
 	release := s.releaseRequest()
-	if overdue {
-		s.raiseSequence()
+	if clears {
+		s.raiseSequence() // A late copy must not end what follows.
+	} else {
+		s.ours, s.asked = true, w.terms
 	}
 	r := proto.CloneOf(w.terms)
 	r.Id, r.Sequence, r.Ttl, r.Wait = s.id, s.sequence, durationpb.New(s.options.TTL), durationpb.New(min(usualWait, s.timeout()/2))
@@ -142,10 +156,9 @@ func (s *SoftSession) ask(w *softWish, overdue bool) (answer *v1.EnsureResponse,
 	answered := make(chan struct{})
 	go func() {
 		defer close(answered)
-		if overdue { // After a blackout its old reservation is in the way, and nothing flows on that.
-			err = s.sendRelease(ctx, release)
-		}
-		if err == nil {
+		if clears {
+			_, err = s.client.Admission.Release(ctx, release)
+		} else {
 			answer, err = s.client.Admission.Ensure(ctx, r)
 		}
 	}()
@@ -156,13 +169,13 @@ func (s *SoftSession) ask(w *softWish, overdue bool) (answer *v1.EnsureResponse,
 }
 
 func (s *SoftSession) releaseRequest() *v1.ReleaseRequest {
-	return &v1.ReleaseRequest{Id: s.id, Sequence: s.sequence, Tenant: s.tenant}
+	return &v1.ReleaseRequest{Id: s.id, Sequence: s.sequence, Tenant: s.asked.GetTenant()}
 }
 
-func (s *SoftSession) sendRelease(ctx context.Context, r *v1.ReleaseRequest) error {
-	ctx, cancel := context.WithTimeout(ctx, s.timeout())
+func (s *SoftSession) sendRelease() error {
+	ctx, cancel := context.WithTimeout(context.Background(), s.timeout())
 	defer cancel()
-	_, err := s.client.Admission.Release(ctx, r)
+	_, err := s.client.Admission.Release(ctx, s.releaseRequest())
 	return err
 }
 

@@ -47,6 +47,23 @@ Each scenario expects the exact statuses. Afterwards a judge holds every stretch
 - We planted about ten bugs in each client, such as a late end, no way back to the old channel, and a first wish that wins. Every test failed for one of them, except for the pause of an edge, the frozen box and the redirect, at which none was aimed.
 - The example's own tests, which the stories in bugs/ name, have become scripted_test.go there, and most now run for all three clients.
 
+## What a model tester found
+
+Each of these was in all three clients, but for the last, and has a test that failed first.
+
+| What happened | Why the tests had missed it | Now |
+| --- | --- | --- |
+| After a real blackout, a box whose clock was behind got `OVERDUE` until its old reservation ran out. Its `Release` was below the edge's sequence, and changed nothing. | The scripted edge answered `outdated` first. A real one cannot show an overdue reservation as `standing`, so it gives the error in place of that answer. | A second `OVERDUE` after a `Release` raises the sequence by 2⁴². |
+| A change from live TV to a film of another class gave `ID_IN_USE`. The old channel did not come back, and was never released. | No scenario had classes. | The session releases first. |
+| A restarted box went on from one above the edge's sequence. A late `Release` or wish from before the restart then ended what it played, unnoticed until the next renewal. | No call was ever late. | It goes on from 2³² above. |
+| A renewal was rejected with no `standing`, so the id was not live, and the session played on to its old expiry. That takes a `Release` by somebody else over a minute before, and so a ttl above three minutes. | The same answer from an edge that has lost its disk must not stop the stream, and `earlierMayBeLive` was not read. | It stops at once without that field. |
+| A proxy's JSON such as `{"code":503}` passed for a final error of the edge's, in Python and TypeScript. | The only proxy redirected. | Only Connect's codes count. |
+
+For the first, the edge could have answered `outdated` with no `standing`. But that says that the id has ended, which is just what the edge does not know. The sequence in the error's metadata would be cleaner, and would touch every writer of errors.
+The leap costs a box with no clock one more try for each blackout, until the edge forgets its id.
+
+A storm of quick wishes, through a proxy that loses, delays and repeats calls, found nothing more. Nor did odd ids and Unicode. On a busy machine, 3,000 idle sessions took 0.56 of a core in Node.js, and 2,000 took 0.89 in Python, nearly all for looking at the clock.
+
 ## What it costs
 
 [The figures](../docs/figures.md#the-clients) have the times. A change of channel takes 0.6 to 3.2 ms at the median, sync included, and the number of other reservations does not show.

@@ -14,6 +14,12 @@ from typing import Any, Self, cast
 from .messages import Decision, EnsureRequest, EnsureResponse, HintRequest, Json, Reservation, ReserveRequest
 
 _MOST_IDLE = 8
+_TRANSIENT = ("unavailable", "deadline_exceeded", "internal", "canceled", "unknown")
+_CODES = (
+    *_TRANSIENT,
+    *("invalid_argument", "not_found", "already_exists", "permission_denied", "resource_exhausted", "failed_precondition"),
+    *("aborted", "out_of_range", "unimplemented", "data_loss", "unauthenticated"),
+)
 
 
 class CallError(Exception):
@@ -26,7 +32,7 @@ class CallError(Exception):
     @property
     def transient(self) -> bool:
         """The same call may succeed later, and this attempt may have taken effect."""
-        return self.reason == "OVERLOADED" or self.code in ("unavailable", "deadline_exceeded", "internal", "canceled", "unknown")
+        return self.reason == "OVERLOADED" or self.code in _TRANSIENT
 
 
 class _UnsentError(CallError):
@@ -38,12 +44,16 @@ def _read_answer(status: int, body: bytes) -> Json:
         answer = json.loads(body)
     except ValueError:
         answer = None
-    if not isinstance(answer, dict) or (status != 200 and "code" not in answer):
+    if not isinstance(answer, dict) or (status != 200 and answer.get("code") not in _CODES):
         raise CallError("unknown", "UNKNOWN", f"HTTP status {status} came with no answer of an edge's")
     if status == 200:
         return answer
-    reasons = (d.get("debug", {}).get("reason") for d in answer.get("details", ()) if d.get("type") == "google.rpc.ErrorInfo")
-    raise CallError(answer["code"], next(reasons, None) or "UNKNOWN", answer.get("message", ""))
+    match answer.get("details"):
+        case [{"type": "google.rpc.ErrorInfo", "debug": {"reason": str(reason)}}, *_]:
+            pass
+        case _:
+            reason = "UNKNOWN"
+    raise CallError(answer["code"], reason, answer.get("message", ""))
 
 
 def _is_loopback(host: str) -> bool:

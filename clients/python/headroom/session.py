@@ -7,17 +7,19 @@ import math
 import random
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Self, cast
 
 from .client import CallError, Client
-from .messages import EnsureResponse, Option, Rejection, Reservation, Terms, duration, seconds
+from .messages import EnsureResponse, Json, Option, Rejection, Reservation, Terms, duration, seconds
 from .stopwatch import now
 
 _WAKE_CHECK = 0.1  # No wait is longer, since a wait does not count a suspension.
 _DRIFT = 1.001  # Two clocks may run apart by this much.
+_LEAP = 2**32  # Calls that a box made before its restart may yet arrive, with sequences up to this far above the edge's.
+_AGE = 2**42  # No clock is so many milliseconds behind.
 _NOT_OURS = ("ID_IN_USE", "OUTDATED")
 _OVER = (*_NOT_OURS, "ID_ENDED", "MAYBE_LOST")
 
@@ -54,11 +56,15 @@ def _covers(held: Reservation, wish: Terms) -> bool:
         route = option if option.get("path") or option.get("links") else wish
         return (
             (held["path"] == route["path"] if route.get("path") else sorted(held["links"]) == sorted(route.get("links", ())))
-            and held["group"] == (option.get("group") or wish.get("group", ""))
-            and held["kbps"] >= (option.get("kbps") or wish.get("kbps", 0))
+            and held["group"] == (option.get("group") or wish.get("group") or "")
+            and held["kbps"] >= int(option.get("kbps") or wish.get("kbps", 0))
         )
 
     return any(map(fits, wish.get("options") or [Option()]))
+
+
+def _holder(wish: Terms) -> dict[str, object]:
+    return {field: wish.get(field) or "" for field in ("class", "owner", "tenant")}
 
 
 class Session:
@@ -80,7 +86,8 @@ class Session:
         # The rest is the thread's.
         self._status = Status()
         self._played: Terms | None = None  # A change that fails goes back to this.
-        self._sequence, self._tenant, self._ours = 0, "", False
+        self._sequence = 0
+        self._ours, self._holder = False, _holder({})  # The id may be live by this session's doing, and for whom.
         self._booked, self._expiry = -math.inf, math.inf  # The booking's end by the stopwatch, and as the edge states it.
         self._until = -math.inf  # The wish is given up then.
         self._thread = threading.Thread(target=self._run, name=f"headroom {id}", daemon=True)
@@ -134,16 +141,22 @@ class Session:
         self._booked, self._expiry, self._until = -math.inf, math.inf, now() + self._patience
         error: Failure | None = None
         while now() < self._until and not self._interrupted():
-            sent = now()
-            answer = self._ask(wish, overdue=error is not None and error.reason == "OVERDUE" and self._status.playing is None)
+            sent, overdue = now(), error is not None and error.reason == "OVERDUE" and self._status.playing is None
+            # Its old reservation is in the way after a blackout, or if that has another holder. Nothing flows on it.
+            clears = self._ours and (overdue or self._holder != _holder(wish))
+            answer = self._clear() if clears else self._ensure(wish)
             if answer is None:
                 break
-            if not isinstance(answer, CallError) and answer.get("outdated") and self._played is None:
-                self._sequence = int(answer["sequence"])  # This box has restarted, with a clock that is behind.
-                self._raise_sequence()
+            if clears and not (isinstance(answer, CallError) and answer.transient):
+                self._ours = False
                 continue
-            if error := answer if isinstance(answer, CallError) else self._weigh(wish, answer, sent):
+            if not isinstance(answer, CallError) and answer.get("outdated") and self._played is None:
+                self._sequence = int(answer["sequence"]) + _LEAP  # This box has restarted, with a clock that is behind.
+                continue
+            if error := answer if isinstance(answer, CallError) else self._weigh(wish, cast(EnsureResponse, answer), sent):
                 self._ours = error.reason not in _NOT_OURS
+                if overdue and error.reason == "OVERDUE":  # The Release was below the edge's sequence, which this error does not show.
+                    self._sequence += _AGE
                 if error.reason in _OVER or (self._status.playing is None and not error.transient):
                     return error
             self._sleep(min(now() + self._pause(error), self._until))
@@ -164,7 +177,7 @@ class Session:
         held, rejected = answer.get("admitted") or answer.get("standing"), answer.get("rejected")
         if held and _covers(held, wish):
             self._book(held, sent + seconds(answer["expiresIn"]) / _DRIFT - self._timeout / 4)
-        elif held or self._booked <= now():
+        elif held or self._booked <= now() or (rejected and not rejected.get("earlierMayBeLive")):
             held, self._booked, self._expiry = None, -math.inf, math.inf
             self._raise_sequence()  # A repeat is not weighed again.
         if rejected and rejected.get("advisory"):
@@ -207,33 +220,37 @@ class Session:
     def _raise_sequence(self) -> None:
         self._sequence = max(self._sequence + 1, time.time_ns() // 1_000_000)
 
-    def _ask(self, wish: Terms, overdue: bool) -> EnsureResponse | CallError | None:
-        """Sends an Ensure. It returns None if the wish ends first."""
-        self._ours, self._tenant = True, wish.get("tenant", "")
-        release = self._release_request()
-        if overdue:
-            self._raise_sequence()
+    def _ensure(self, wish: Terms) -> Json | CallError | None:
+        self._ours, self._holder = True, _holder(wish)
         wait = duration(min(0.2, self._timeout / 2))
-        request = {**wish, "id": self._id, "sequence": str(self._sequence), "ttl": duration(self._ttl), "wait": wait}
-        answer: Future[EnsureResponse | CallError] = Future()
+        return self._ask("Ensure", {**wish, "id": self._id, "sequence": str(self._sequence), "ttl": duration(self._ttl), "wait": wait})
+
+    def _clear(self) -> Json | CallError | None:
+        request = self._release_request()
+        self._raise_sequence()  # A late copy must not end what follows.
+        return self._ask("Release", request)
+
+    def _ask(self, method: str, request: Mapping[str, object]) -> Json | CallError | None:
+        """Makes a call. It returns None if the wish ends first."""
+        answer: Future[Json | CallError] = Future()
 
         def send() -> None:
             try:
-                if overdue:  # After a blackout its old reservation is in the way, and nothing flows on that.
-                    self._client.call("Release", release, self._timeout)
-                answer.set_result(cast(EnsureResponse, self._client.call("Ensure", request, self._timeout)))
+                answer.set_result(self._client.call(method, request, self._timeout))
             except CallError as error:
                 answer.set_result(error)
             except (TypeError, ValueError) as error:
                 answer.set_result(CallError("invalid_argument", "INVALID_REQUEST", str(error)))
+            except Exception as fault:  # The process may be out of files. With no result, the session would never ask again.
+                answer.set_result(CallError("internal", "INTERNAL", repr(fault)))
             self._wake.set()
 
         threading.Thread(target=send, daemon=True).start()  # A socket's timeout bounds each read, and not the call.
         self._sleep(self._until, answer.done)
         return answer.result() if answer.done() and now() < self._until and not self._interrupted() else None
 
-    def _release_request(self) -> dict[str, str]:
-        return {"id": self._id, "sequence": str(self._sequence), "tenant": self._tenant}
+    def _release_request(self) -> Json:
+        return {"id": self._id, "sequence": str(self._sequence), "tenant": self._holder["tenant"]}
 
     def _release(self) -> None:
         end = now() + self._patience

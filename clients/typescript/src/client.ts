@@ -9,6 +9,11 @@ import { text } from "node:stream/consumers";
 import type * as api from "./messages.js";
 
 const TRANSIENT = ["unavailable", "deadline_exceeded", "internal", "canceled", "unknown"];
+const CODES = [
+  ...TRANSIENT,
+  ...["invalid_argument", "not_found", "already_exists", "permission_denied", "resource_exhausted", "failed_precondition"],
+  ...["aborted", "out_of_range", "unimplemented", "data_loss", "unauthenticated"],
+];
 
 /** A call has failed. Go by the reason, such as "ID_ENDED". A rejection is an answer, and no error. */
 export class CallError extends Error {
@@ -34,7 +39,7 @@ class UnsentError extends CallError {}
 interface ErrorBody {
   code?: string;
   message?: string;
-  details?: { type?: string; debug?: { reason?: string } }[];
+  details?: ({ debug?: { reason?: string } } | null)[];
 }
 
 function readAnswer(status: number | undefined, body: string): object {
@@ -45,9 +50,10 @@ function readAnswer(status: number | undefined, body: string): object {
     // A proxy has answered.
   }
   if (typeof answer === "object" && answer && status === 200) return answer;
-  if (!answer?.code) throw new CallError("unknown", "UNKNOWN", `HTTP status ${status} came with no answer of an edge's`);
-  const info = answer.details?.find((detail) => detail.type === "google.rpc.ErrorInfo");
-  throw new CallError(answer.code, info?.debug?.reason ?? "UNKNOWN", answer.message ?? "");
+  if (!answer?.code || !CODES.includes(answer.code)) {
+    throw new CallError("unknown", "UNKNOWN", `HTTP status ${status} came with no answer of an edge's`);
+  }
+  throw new CallError(answer.code, answer.details?.[0]?.debug?.reason ?? "UNKNOWN", answer.message ?? "");
 }
 
 const isLoopback = (host: string): boolean => host === "localhost" || host === "[::1]" || (isIPv4(host) && host.startsWith("127."));

@@ -7,6 +7,8 @@ import { now, SLEW } from "./stopwatch.js";
 
 const WAKE_CHECK_MS = 100; // No wait is longer, since a timer does not count a suspension.
 const DRIFT = 1.001; // Two clocks may run apart by this much.
+const LEAP = 2n ** 32n; // Calls that a box made before its restart may yet arrive, with sequences up to this far above the edge's.
+const AGE = 2n ** 42n; // No clock is so many milliseconds behind.
 const NOT_OURS = ["ID_IN_USE", "OUTDATED"];
 const OVER = [...NOT_OURS, "ID_ENDED", "MAYBE_LOST"];
 
@@ -27,6 +29,9 @@ export class RejectedError extends Error {
 }
 
 type Failure = CallError | RejectedError;
+
+/** A call has none if the wish ends first. */
+type Answer = EnsureResponse | CallError | undefined;
 
 /** What may flow now. Without playing, nothing may. */
 export interface Status {
@@ -60,6 +65,8 @@ function covers(held: Reservation, wish: Terms): boolean {
   });
 }
 
+const sameHolder = (a: Terms, b: Terms): boolean => (["class", "owner", "tenant"] as const).every((f) => (a[f] ?? "") === (b[f] ?? ""));
+
 const duration = (ms: number): string => `${(ms / 1000).toFixed(3)}s`;
 
 /**
@@ -80,8 +87,8 @@ export class Session {
   #status: Status = {};
   #played?: Terms; // A change that fails goes back to this.
   #sequence = 0n;
-  #tenant?: string;
-  #ours = false;
+  #ours = false; // The id may be live by this session's doing,
+  #asked: Terms = {}; // for this wish's class, owner and tenant.
   #booked = -Infinity; // The booking's end by the stopwatch,
   #expiry = Infinity; // and as the edge states it.
   #until = -Infinity; // The wish is given up then.
@@ -136,16 +143,23 @@ export class Session {
     let error: Failure | undefined;
     while (now() < this.#until && !this.#interrupted()) {
       const sent = now();
-      const answer = await this.#ask(wish, error?.reason === "OVERDUE" && !this.#status.playing);
+      const overdue = error?.reason === "OVERDUE" && !this.#status.playing;
+      // Its old reservation is in the way after a blackout, or if that has another holder. Nothing flows on it.
+      const clears = this.#ours && (overdue || !sameHolder(this.#asked, wish));
+      const answer = await (clears ? this.#clear() : this.#ensure(wish));
       if (!answer) break;
+      if (clears && !(answer instanceof CallError && answer.transient)) {
+        this.#ours = false;
+        continue;
+      }
       if (!(answer instanceof CallError) && answer.outdated && !this.#played) {
-        this.#sequence = BigInt(answer.sequence ?? 0); // This box has restarted, with a clock that is behind.
-        this.#raiseSequence();
+        this.#sequence = BigInt(answer.sequence ?? 0) + LEAP; // This box has restarted, with a clock that is behind.
         continue;
       }
       error = answer instanceof CallError ? answer : this.#weigh(wish, answer, sent);
       if (error) {
         this.#ours = !NOT_OURS.includes(error.reason);
+        if (overdue && error.reason === "OVERDUE") this.#sequence += AGE; // The Release was below the edge's, which this error does not show.
         if (OVER.includes(error.reason) || (!this.#status.playing && !error.transient)) return error;
       }
       await this.#sleep(Math.min(now() + this.#pause(error), this.#until));
@@ -165,7 +179,7 @@ export class Session {
     let held = answer.admitted ?? answer.standing;
     if (held && covers(held, wish)) {
       this.#book(held, sent + parseFloat(answer.expiresIn ?? "0") * 1000 * (1 - SLEW) - this.#timeout / 4);
-    } else if (held || this.#booked <= now()) {
+    } else if (held || this.#booked <= now() || (answer.rejected && !answer.rejected.earlierMayBeLive)) {
       held = undefined;
       this.#unbook();
     }
@@ -220,20 +234,24 @@ export class Session {
     }
   }
 
-  /** Sends an Ensure. It returns nothing if the wish ends first. */
-  async #ask(wish: Terms, overdue: boolean): Promise<EnsureResponse | CallError | undefined> {
+  #ensure(wish: Terms): Promise<Answer> {
     this.#ours = true;
-    this.#tenant = wish.tenant;
-    const release = this.#releaseRequest();
-    if (overdue) this.#raiseSequence();
+    this.#asked = wish;
     const wait = duration(Math.min(200, this.#timeout / 2));
-    const request = { ...wish, id: this.#id, sequence: String(this.#sequence), ttl: duration(this.#ttl), wait };
-    let answer: EnsureResponse | CallError | undefined;
+    return this.#ask("Ensure", { ...wish, id: this.#id, sequence: String(this.#sequence), ttl: duration(this.#ttl), wait });
+  }
+
+  #clear(): Promise<Answer> {
+    const request = this.#releaseRequest();
+    this.#raiseSequence(); // A late copy must not end what follows.
+    return this.#ask("Release", request);
+  }
+
+  async #ask(method: string, request: object): Promise<Answer> {
+    let answer: Answer;
     void (async () => {
       try {
-        // After a blackout its old reservation is in the way, and nothing flows on that.
-        if (overdue) await this.#client.call("Release", release, this.#timeout);
-        answer = await this.#client.call<EnsureResponse>("Ensure", request, this.#timeout);
+        answer = await this.#client.call<EnsureResponse>(method, request, this.#timeout);
       } catch (error) {
         answer = error instanceof CallError ? error : new CallError("invalid_argument", "INVALID_REQUEST", String(error));
       }
@@ -244,7 +262,7 @@ export class Session {
   }
 
   #releaseRequest(): ReleaseRequest {
-    return { id: this.#id, sequence: String(this.#sequence), tenant: this.#tenant };
+    return { id: this.#id, sequence: String(this.#sequence), tenant: this.#asked.tenant };
   }
 
   async #release(): Promise<void> {

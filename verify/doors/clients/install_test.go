@@ -2,6 +2,7 @@ package clients
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -12,7 +13,10 @@ import (
 	"headroom/verify/doors/rig"
 )
 
-func TestMain(m *testing.M) { rig.Main(m) }
+func TestMain(m *testing.M) {
+	_ = flag.Set("test.parallel", "10") // The tests mostly wait for a ttl to pass. The command line may still say otherwise.
+	rig.Main(m)
+}
 
 // language is a client, which is built from a copy of its source and installed in a folder outside the checkout.
 type language struct {

@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"syscall"
@@ -71,7 +72,45 @@ func TestABoxIsSwitchedOffAndOn(t *testing.T) {
 	})
 }
 
+// The edge changes no reservation's class or owner.
+func TestAWishMayHaveAnotherClassOrOwner(t *testing.T) {
+	inEachScene(t, "classes: [{id: tv}, {id: vod}]"+network, func(s *scene) {
+		s.fill(60_000)
+		b := s.box()
+		for _, c := range [][]string{
+			{`"group":"news","kbps":8000,"class":"tv"`, "news@8000"},
+			{`"group":"film","kbps":8000,"class":"vod"`, "film@8000"},
+			{`"group":"show","kbps":8000,"class":"vod","owner":"ann"`, "show@8000"},
+			{`"group":"show","kbps":"9000","class":"vod","owner":"ann"`, "show@9000"},
+			{`"group":"epic","kbps":200000,"class":"tv"`, "trying " + full, "show@9000"},
+			{`"group":"news","kbps":8000,"tenant":"nobody"`, "trying NOT_ALLOWED", "show@9000"},
+		} {
+			b.order("tune", `{"path":"iptv",`+c[0]+`}`)
+			b.expect("trying")
+			s.holds(b.expect(c[1:]...).String())
+		}
+		b.call("off", "{}")
+		s.holds("nothing")
+	})
+}
+
+// Before the restart, the box had sent a wish and a Release that are still on their way.
+func TestLateCallsFromBeforeARestartChangeNothing(t *testing.T) {
+	inEachScene(t, network, func(s *scene) {
+		ahead := time.Now().Add(time.Hour) // Its clock has been set back since.
+		wish := &v1.EnsureRequest{Id: "box", Sequence: uint64(ahead.UnixMilli()), Path: "iptv", Kbps: 8000, Group: "sport", Ttl: durationpb.New(ttl)}
+		_, err := s.north.Ensure(s.t.Context(), wish)
+		rig.Check(s.t, err)
+		s.watching()
+		wish.Sequence = uint64(ahead.Add(24 * time.Hour).UnixMilli())
+		_, err = s.north.Admission.Ensure(s.t.Context(), wish)
+		rig.Check(s.t, cmp.Or(err, s.north.ReleaseSequence(s.t.Context(), "box", wish.Sequence)))
+		s.holds("news@8000")
+	})
+}
+
 func TestASessionOutlastsFaultsOfItsEdge(t *testing.T) {
+	t.Parallel()
 	for name, faults := range map[string][]workload.Action{
 		"restart":   {workload.Kill, workload.Restart},
 		"pause":     {workload.Pause, workload.Resume},
@@ -97,6 +136,7 @@ func TestASessionOutlastsFaultsOfItsEdge(t *testing.T) {
 }
 
 func TestALossIsReportedInTime(t *testing.T) {
+	t.Parallel()
 	for fault, mend := range map[workload.Action]workload.Action{workload.Kill: workload.Restart, workload.Pause: workload.Resume} {
 		t.Run(string(fault), func(t *testing.T) {
 			inEachScene(t, network, func(s *scene) {

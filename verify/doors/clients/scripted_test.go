@@ -3,12 +3,14 @@ package clients
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -109,6 +111,7 @@ func TestASessionStopsAtOnceWhenItsIDHasOtherTerms(t *testing.T) {
 			shows("standing", 500, 1, "60s"): "REASON_REJECTED_BEFORE", shows("admitted", 500, 1, "60s"): "NOT_HELD", `{"outdated":true,"sequence":"9999999999999"}`: "OUTDATED",
 			reason.IDInUse: "ID_IN_USE", reason.IDEnded: "ID_ENDED", reason.MaybeLost: "MAYBE_LOST",
 			`{"admitted":{"path":"iptv","group":"news","kbps":8000}}`: "NOT_HELD|stopped INTERNAL", // It makes no sense.
+			`{"rejected":{"reason":"REASON_LINK_FULL"}}`:              full,                        // It was released over a minute ago, and another has its room.
 		} {
 			e, b := runScript(t, l, shows("admitted", 8000, 0, "3s"), renewal)
 			b.expect("news@8000", "stopped "+why)
@@ -119,13 +122,48 @@ func TestASessionStopsAtOnceWhenItsIDHasOtherTerms(t *testing.T) {
 	})
 }
 
+// An edge that has lost its disk shows no reservation, but keeps the room.
+func TestASessionGoesOnWhileItsReservationMayBeLive(t *testing.T) {
+	t.Parallel()
+	inEachLanguage(t, func(t *testing.T, l language) {
+		e, b := runScript(t, l, shows("admitted", 8000, 0, "3s"), `{"rejected":{"reason":"REASON_LINK_FULL","earlierMayBeLive":true}}`)
+		b.expect("news@8000", "stopped "+full)
+		if calls := e.heard(); len(calls) < 3 || len(slices.Compact(calls)) > 1 {
+			t.Errorf("it made the calls %q", calls)
+		}
+	})
+}
+
+// A proxy's own errors may be JSON too.
+func TestASessionAsksAgainAfterAProxysError(t *testing.T) {
+	t.Parallel()
+	inEachLanguage(t, func(t *testing.T, l language) {
+		if l.name == "go" {
+			t.Skip("gRPC reads no body of such an error")
+		}
+		var calls atomic.Int32
+		bodies := []string{`{"code":503,"message":"no upstream"}`, `{"code":"BadGateway"}`, `{"code":"unavailable","details":{"retry":true}}`, `{"code":"unavailable","details":[null,"later"]}`}
+		proxy := serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			body := shows("admitted", 8000, 0, "3600s")
+			if n := int(calls.Add(1)); n <= len(bodies) {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				body = bodies[n-1]
+			}
+			_, _ = io.WriteString(w, body) // The box shows whether it came.
+		}))
+		b := startBox(t, l, settings{Addresses: []string{proxy}, ID: "box", TTLMs: 6000})
+		b.tune("news", 8000)
+		b.expect("trying", "news@8000")
+	})
+}
+
 // The sequence is past what a JavaScript number can count.
 func TestASessionTakesItsRoomBackAfterABlackout(t *testing.T) {
 	t.Parallel()
 	inEachLanguage(t, func(t *testing.T, l language) {
-		e, b := runScript(t, l, `{"outdated":true,"sequence":"9007199254740992"}`, reason.Overdue, shows("admitted", 8000, 0, "3600s"))
+		e, b := runScript(t, l, `{"outdated":true,"sequence":"9007199254740993"}`, reason.Overdue, shows("admitted", 8000, 0, "3600s"))
 		b.expect("news@8000")
-		if calls := e.heard()[1:]; !slices.Equal(calls, []string{"Ensure 9007199254740993", "Release 9007199254740993", "Ensure 9007199254740994"}) {
+		if calls := e.heard()[1:]; !slices.Equal(calls, []string{"Ensure 9007203549708289", "Release 9007203549708289", "Ensure 9007203549708290"}) {
 			t.Errorf("it made the calls %q", calls)
 		}
 	})
@@ -135,9 +173,11 @@ func TestNoClientFollowsARedirect(t *testing.T) {
 	t.Parallel()
 	inEachLanguage(t, func(t *testing.T, l language) {
 		elsewhere := serve(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("it sent its headers on to another address") }))
-		b := startBox(t, l, settings{Addresses: []string{serve(t, http.RedirectHandler(elsewhere, http.StatusTemporaryRedirect))}, ID: "box", TTLMs: 1000})
-		if got := b.call("get", `{"id":"a"}`); got != `{"failed":"UNKNOWN"}` {
-			t.Errorf("it got %s", got)
+		for _, code := range []int{http.StatusFound, http.StatusTemporaryRedirect} {
+			b := startBox(t, l, settings{Addresses: []string{serve(t, http.RedirectHandler(elsewhere, code))}, ID: "box", TTLMs: 1000})
+			if got := b.call("get", `{"id":"a"}`); got != `{"failed":"UNKNOWN"}` {
+				t.Errorf("it got %s", got)
+			}
 		}
 	})
 }

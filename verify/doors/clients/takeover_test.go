@@ -9,6 +9,7 @@ import (
 )
 
 func TestASessionFollowsATakeover(t *testing.T) {
+	t.Parallel()
 	paired := strings.Replace(network, "{id: north,", "{id: north, standby: {id: north-b},", 1)
 	for _, fault := range []workload.Action{workload.Kill, workload.Pause} {
 		t.Run(string(fault), func(t *testing.T) {
