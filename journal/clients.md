@@ -49,7 +49,7 @@ Each scenario expects the exact statuses. Afterwards a judge holds every stretch
 
 ## What a model tester found
 
-Each of these was in all three clients, but for the last, and has a test that failed first.
+Each of these was in all three clients, but for the last two, and has a test that failed first.
 
 | What happened | Why the tests had missed it | Now |
 | --- | --- | --- |
@@ -58,6 +58,7 @@ Each of these was in all three clients, but for the last, and has a test that fa
 | A restarted box went on from one above the edge's sequence. A late `Release` or wish from before the restart then ended what it played, unnoticed until the next renewal. | No call was ever late. | It goes on from 2³² above. |
 | A renewal was rejected with no `standing`, so the id was not live, and the session played on to its old expiry. That takes a `Release` by somebody else over a minute before, and so a ttl above three minutes. | The same answer from an edge that has lost its disk must not stop the stream, and `earlierMayBeLive` was not read. | It stops at once without that field. |
 | A proxy's JSON such as `{"code":503}` passed for a final error of the edge's, in Python and TypeScript. | The only proxy redirected. | Only Connect's codes count. |
+| Quick changes leave up to eight idle connections in those two. If a router forgot them, as while the box slept, each cost a time-out of 2 s, and the next wish failed. | No connection ever died silently. | A time-out closes the idle ones. Go has one connection, which its pings replace within 20 s, so a wish may fail there meanwhile. |
 
 For the first, the edge could have answered `outdated` with no `standing`. But that says that the id has ended, which is just what the edge does not know. The sequence in the error's metadata would be cleaner, and would touch every writer of errors.
 The leap costs a box with no clock one more try for each blackout, until the edge forgets its id.

@@ -88,6 +88,7 @@ class _Address:
         except (OSError, http.client.HTTPException) as error:
             connection.close()
             if isinstance(error, TimeoutError):
+                self.close()  # A router that has forgotten this connection has forgotten the idle ones too.
                 raise CallError("deadline_exceeded", "TIMED_OUT", f"{self._url} did not answer in time") from error
             raise CallError("unavailable", "UNAVAILABLE", f"the connection to {self._url} broke: {error}") from error
         with self._lock:

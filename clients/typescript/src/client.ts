@@ -93,6 +93,8 @@ class Address {
     let late = false;
     const timer = setTimeout(() => {
       late = true;
+      // A router that has forgotten this connection has forgotten the idle ones too.
+      for (const idle of Object.values(this.agent.freeSockets).flat()) idle?.destroy();
       request.destroy(new Error("no answer came in time"));
     }, timeoutMs);
     request.on("finish", () => (sent = true));

@@ -157,6 +157,38 @@ func TestASessionAsksAgainAfterAProxysError(t *testing.T) {
 	})
 }
 
+// Quick changes leave several idle connections. A router then forgets them all, as while the box sleeps, and drops what is sent on them.
+func TestOneDeadConnectionCostsOnlyOneTimeOut(t *testing.T) {
+	t.Parallel()
+	inEachLanguage(t, func(t *testing.T, l language) {
+		if l.name == "go" {
+			t.Skip("it has only one")
+		}
+		const connections = 6
+		var forgotten sync.Map
+		arrived, answer := make(chan struct{}, 100), make(chan struct{})
+		edge := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if _, dead := forgotten.LoadOrStore(r.RemoteAddr, true); dead {
+				<-t.Context().Done()
+			}
+			arrived <- struct{}{}
+			<-answer
+			_, _ = io.WriteString(w, shows("admitted", 8000, 0, "3600s")) // The box shows whether it came.
+		}))
+		b := startBox(t, l, settings{Addresses: []string{edge}, ID: "box", TTLMs: time.Hour.Milliseconds()})
+		for range connections {
+			b.tune("news", 8000)
+			b.expect("trying")
+			<-arrived
+		}
+		close(answer)
+		b.expect("news@8000")
+		b.expectNothing(300 * time.Millisecond)
+		b.tune("news", 8000)
+		b.expect("trying", "news@8000")
+	})
+}
+
 // The sequence is past what a JavaScript number can count.
 func TestASessionTakesItsRoomBackAfterABlackout(t *testing.T) {
 	t.Parallel()
