@@ -40,11 +40,17 @@ func (s *SoftSession) timeout() time.Duration { return min(2*time.Second, s.opti
 func (s *SoftSession) keep(terms *v1.EnsureRequest) (err error) {
 	s.raiseSequence()
 	w := &softWish{terms: terms, until: stopwatch.Now().Add(s.options.Patience)}
-	for s.lasts(w) {
+	for looked := false; s.lasts(w); {
 		sent, overdue := stopwatch.Now(), reason.Of(err) == reason.Overdue && s.status.Playing == nil
 		// Its old reservation is in the way after a blackout, or if that has another holder. Nothing flows on it.
 		clears := s.ours && (overdue || !sameHolder(s.asked, terms))
-		answer, failure := s.ask(w, clears)
+		answer, failure := s.ask(w, s.sequence, clears)
+		if reason.Of(failure) == reason.IDInUse && s.played == nil && !looked {
+			failure = s.look(w)
+			if looked = failure == nil; looked {
+				continue
+			}
+		}
 		if !s.lasts(w) {
 			break
 		}
@@ -141,8 +147,18 @@ func (s *SoftSession) raiseSequence() {
 	s.sequence = max(s.sequence+1, uint64(max(0, time.Now().UnixMilli())))
 }
 
+// look finds out whether the id has another class from before a restart. An Ensure that is outdated has the edge show that.
+func (s *SoftSession) look(w *softWish) error {
+	answer, err := s.ask(w, 1, false)
+	if old := answer.GetStanding(); old != nil && old.Owner == w.terms.Owner {
+		s.asked = &v1.EnsureRequest{Class: old.Class, Owner: old.Owner, Tenant: w.terms.Tenant}
+		s.raiseSequence()
+	}
+	return err
+}
+
 // ask sends an Ensure, or a Release if it clears the way, and gives that up if the wish ends first.
-func (s *SoftSession) ask(w *softWish, clears bool) (answer *v1.EnsureResponse, err error) {
+func (s *SoftSession) ask(w *softWish, sequence uint64, clears bool) (answer *v1.EnsureResponse, err error) {
 	const usualWait = 200 * time.Millisecond
 	release := s.releaseRequest()
 	if clears {
@@ -151,7 +167,7 @@ func (s *SoftSession) ask(w *softWish, clears bool) (answer *v1.EnsureResponse, 
 		s.ours, s.asked = true, w.terms
 	}
 	r := proto.CloneOf(w.terms)
-	r.Id, r.Sequence, r.Ttl, r.Wait = s.id, s.sequence, durationpb.New(s.options.TTL), durationpb.New(min(usualWait, s.timeout()/2))
+	r.Id, r.Sequence, r.Ttl, r.Wait = s.id, sequence, durationpb.New(s.options.TTL), durationpb.New(min(usualWait, s.timeout()/2))
 	ctx, cancel := context.WithTimeout(context.Background(), s.timeout())
 	answered := make(chan struct{})
 	go func() {

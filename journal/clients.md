@@ -54,7 +54,7 @@ Each of these was in all three clients, but for the last two, and has a test tha
 | What happened | Why the tests had missed it | Now |
 | --- | --- | --- |
 | After a real blackout, a box whose clock was behind got `OVERDUE` until its old reservation ran out. Its `Release` was below the edge's sequence, and changed nothing. | The scripted edge answered `outdated` first. A real one cannot show an overdue reservation as `standing`, so it gives the error in place of that answer. | A second `OVERDUE` after a `Release` raises the sequence by 2⁴². |
-| A change from live TV to a film of another class gave `ID_IN_USE`. The old channel did not come back, and was never released. | No scenario had classes. | The session releases first. |
+| A change from live TV to a film of another class gave `ID_IN_USE`. The old channel did not come back, and was never released. | No scenario had classes. | The session releases first. A box that has restarted does not know its old class, so it has the edge show the reservation, by asking with the sequence 1. `Get` would not tell whether `Reserve` made it. |
 | A restarted box went on from one above the edge's sequence. A late `Release` or wish from before the restart then ended what it played, unnoticed until the next renewal. | No call was ever late. | It goes on from 2³² above. |
 | A renewal was rejected with no `standing`, so the id was not live, and the session played on to its old expiry. That takes a `Release` by somebody else over a minute before, and so a ttl above three minutes. | The same answer from an edge that has lost its disk must not stop the stream, and `earlierMayBeLive` was not read. | It stops at once without that field. |
 | A proxy's JSON such as `{"code":503}` passed for a final error of the edge's, in Python and TypeScript. | The only proxy redirected. | Only Connect's codes count. |

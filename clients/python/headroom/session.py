@@ -140,11 +140,16 @@ class Session:
         self._raise_sequence()
         self._booked, self._expiry, self._until = -math.inf, math.inf, now() + self._patience
         error: Failure | None = None
+        looked = False
         while now() < self._until and not self._interrupted():
             sent, overdue = now(), error is not None and error.reason == "OVERDUE" and self._status.playing is None
             # Its old reservation is in the way after a blackout, or if that has another holder. Nothing flows on it.
             clears = self._ours and (overdue or self._holder != _holder(wish))
-            answer = self._clear() if clears else self._ensure(wish)
+            answer = self._clear() if clears else self._ensure(wish, self._sequence)
+            if isinstance(answer, CallError) and answer.reason == "ID_IN_USE" and self._played is None and not looked:
+                answer = self._look(wish)
+                if looked := isinstance(answer, dict):
+                    continue
             if answer is None:
                 break
             if clears and not (isinstance(answer, CallError) and answer.transient):
@@ -220,10 +225,18 @@ class Session:
     def _raise_sequence(self) -> None:
         self._sequence = max(self._sequence + 1, time.time_ns() // 1_000_000)
 
-    def _ensure(self, wish: Terms) -> Json | CallError | None:
+    def _ensure(self, wish: Terms, sequence: int) -> Json | CallError | None:
         self._ours, self._holder = True, _holder(wish)
         wait = duration(min(0.2, self._timeout / 2))
-        return self._ask("Ensure", {**wish, "id": self._id, "sequence": str(self._sequence), "ttl": duration(self._ttl), "wait": wait})
+        return self._ask("Ensure", {**wish, "id": self._id, "sequence": str(sequence), "ttl": duration(self._ttl), "wait": wait})
+
+    def _look(self, wish: Terms) -> Json | CallError | None:
+        """The id may have another class from before a restart. An Ensure that is outdated has the edge show that."""
+        answer = self._ensure(wish, 1)
+        if isinstance(answer, dict) and (old := answer.get("standing")) and old["owner"] == self._holder["owner"]:
+            self._holder["class"] = old["class"]
+            self._raise_sequence()
+        return answer
 
     def _clear(self) -> Json | CallError | None:
         request = self._release_request()

@@ -141,12 +141,18 @@ export class Session {
     this.#unbook();
     this.#until = now() + this.#patience;
     let error: Failure | undefined;
+    let looked = false;
     while (now() < this.#until && !this.#interrupted()) {
       const sent = now();
       const overdue = error?.reason === "OVERDUE" && !this.#status.playing;
       // Its old reservation is in the way after a blackout, or if that has another holder. Nothing flows on it.
       const clears = this.#ours && (overdue || !sameHolder(this.#asked, wish));
-      const answer = await (clears ? this.#clear() : this.#ensure(wish));
+      let answer = await (clears ? this.#clear() : this.#ensure(wish, this.#sequence));
+      if (answer instanceof CallError && answer.reason === "ID_IN_USE" && !this.#played && !looked) {
+        answer = await this.#look(wish);
+        looked = !(answer instanceof CallError);
+        if (looked) continue;
+      }
       if (!answer) break;
       if (clears && !(answer instanceof CallError && answer.transient)) {
         this.#ours = false;
@@ -234,11 +240,21 @@ export class Session {
     }
   }
 
-  #ensure(wish: Terms): Promise<Answer> {
+  #ensure(wish: Terms, sequence: bigint): Promise<Answer> {
     this.#ours = true;
     this.#asked = wish;
     const wait = duration(Math.min(200, this.#timeout / 2));
-    return this.#ask("Ensure", { ...wish, id: this.#id, sequence: String(this.#sequence), ttl: duration(this.#ttl), wait });
+    return this.#ask("Ensure", { ...wish, id: this.#id, sequence: String(sequence), ttl: duration(this.#ttl), wait });
+  }
+
+  /** The id may have another class from before a restart. An Ensure that is outdated has the edge show that. */
+  async #look(wish: Terms): Promise<Answer> {
+    const answer = await this.#ensure(wish, 1n);
+    if (!(answer instanceof CallError) && answer?.standing?.owner === (wish.owner ?? "")) {
+      this.#asked = { ...wish, class: answer.standing.class };
+      this.#raiseSequence();
+    }
+    return answer;
   }
 
   #clear(): Promise<Answer> {

@@ -94,6 +94,24 @@ func TestAWishMayHaveAnotherClassOrOwner(t *testing.T) {
 	})
 }
 
+func TestABoxRestartsIntoAnotherClassButNotAsAnotherOwner(t *testing.T) {
+	inEachScene(t, "classes: [{id: tv}, {id: vod}]"+network, func(s *scene) {
+		for _, c := range [][3]string{
+			{`"group":"film","class":"vod","owner":"ann"`, "film@8000", "film@8000"},
+			{`"group":"news","class":"tv","owner":"ann"`, "news@8000", "news@8000"},
+			{`"group":"show","class":"vod","owner":"bob"`, "stopped ID_IN_USE", "news@8000"},
+		} {
+			b := s.box()
+			b.order("tune", `{"path":"iptv","kbps":8000,`+c[0]+`}`)
+			if b.expect("trying", c[1]).Error != "" {
+				b.call("off", "{}")
+			}
+			b.pullThePlug()
+			s.holds(c[2])
+		}
+	})
+}
+
 // Before the restart, the box had sent a wish and a Release that are still on their way.
 func TestLateCallsFromBeforeARestartChangeNothing(t *testing.T) {
 	inEachScene(t, network, func(s *scene) {
