@@ -5,7 +5,8 @@ cd "$(dirname "$0")/.."
 
 # The tests on real processes run last and alone. They hold edges to limits in real time, such as a backup's
 # 100 ms, and they resume stopped clusters, whose ports another package's test could take.
+# They build what they test in other processes, so the cache of results would miss a change to it.
 go list ./... | grep -Ev '/verify/(e2e|doors|known)' | xargs go test -timeout 30m
-go test -timeout 30m ./verify/e2e
-go test -timeout 30m ./verify/doors/...
-go test -timeout 30m -parallel 16 ./verify/known
+go test -count=1 -timeout 30m ./verify/e2e
+go test -count=1 -timeout 30m ./verify/doors/...
+go test -count=1 -timeout 30m -parallel 16 ./verify/known
