@@ -124,6 +124,7 @@ type Host struct {
 	started      unit.Time // This process began no later. It is zero until the clock is trusted.
 	markOutdated bool      // The logs are newer than the boot mark, which therefore says nothing of them.
 	heardPlan    plan.Rank // This is the newest that a peer has named.
+	aheadAt      unit.Mono // InquireAhead next acts then.
 	edgesPlan    plan.Rank // And this is the newest that an edge has.
 	source       source
 	plannedAt    unit.Mono // The present plan was adopted then, or the process began.

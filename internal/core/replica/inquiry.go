@@ -69,10 +69,12 @@ func (h *Host) Inquires(leader unit.NodeID, g wire.Group, m wire.Message) bool {
 }
 
 // InquireAhead is for a standby, which no steward speaks to before its takeover. By then its leader could no longer answer.
+// It is called in every full step, and each reply to its pings makes one, so it keeps its own pace.
 func (h *Host) InquireAhead() {
-	if len(h.hosts) != 1 {
+	if len(h.hosts) != 1 || h.now < h.aheadAt {
 		return
 	}
+	h.aheadAt = h.now.Add(askEvery / 2)
 	for id := range unit.StewardID(len(h.plan.Stewards)) {
 		h.inquires(h.hosts[0], h.present(id), true)
 	}

@@ -189,3 +189,25 @@ func TestAHalfThatWasLeftBehindTakesNoLateCopyOfAReleasedReserve(t *testing.T) {
 		c.expectOutcome(pairedEdge, late, call.Rejected)
 	})
 }
+
+func TestAStandbyWhosePlanIsBehindDoesNotFloodItsStewardMachine(t *testing.T) {
+	scriptOn(t, func() *topology.Topology {
+		net := pairedNetwork(plan.TrustAlways)()
+		net.Edges, net.Stewards = net.Edges[:2], []topology.Edge{{ID: "machine", Region: "north"}}
+		return net
+	}, 1, func(s *stage) {
+		c, pings := coupleOn(s), 0
+		c.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			if from == c.standby.ID && slices.ContainsFunc(wire.Parts(m), is[*wire.Ping]) {
+				pings++
+			}
+			return to == c.standby.ID && is[*wire.NewPlan](m)
+		}
+		c.propose(c.edited(func(net *topology.Topology) { net.Links[core].Capacity *= 2 }))
+		c.loseDisk(c.standby)
+		c.StartOn(c.standby)
+		if c.Run(3 * time.Second); pings > 500 {
+			c.fatalf("it has sent %d pings in 3 s", pings)
+		}
+	})
+}
