@@ -22,8 +22,12 @@ const Unmirrored Name = "unmirrored"
 // Its slack then counts for nothing, and checkOvertaken holds it to that.
 func (p *process) overtaken() bool {
 	own := p.view.Written
-	return p.view.Pair != nil && !p.view.Pair.Alone && p.decided() && p.edge.followed(own)
+	return p.view.Pair != nil && !p.view.Pair.Alone && p.decided() && p.edge.followed(own) && !p.aloneBesideTwin()
 }
+
+// aloneBesideTwin reports whether a machine goes on alone whose own node has been given to another. That one may have paired
+// since, which this log cannot say. It is held to its lease and its fence, as for an edge without a standby.
+func (p *process) aloneBesideTwin() bool { return p.view.Stage == view.Alone && p.machine.Replaced() }
 
 func (e *edge) followed(run unit.Mark) bool {
 	latest := e.latest[run.Incarnation]
@@ -54,7 +58,7 @@ func (c *Checker) checkOvertaken(o *op, a *call.Answer) {
 	case claimsNothing(a):
 	case o.overtaken:
 		c.Fail(Usurper, "%v answers request %d, which it took after the edge's other machine had taken over", p.machine, o.ticket)
-	case p.view.Stage == view.Alone && o.edge.paired != (unit.Mark{}) && o.edge.paired.Incarnation == p.view.Written.Incarnation:
+	case p.view.Stage == view.Alone && !p.aloneBesideTwin() && o.edge.paired != (unit.Mark{}) && o.edge.paired.Incarnation == p.view.Written.Incarnation:
 		c.Fail(Usurper, "%v answers request %d alone, although its home lists the edge's other machine too", p.machine, o.ticket)
 	}
 }
