@@ -98,6 +98,7 @@ A break from a log that was left behind has lost Releases, although nothing spea
 | --- | --- | --- |
 | Reading, and then a story | A replay forgets all ended ids that are due. After an idle minute a standby forgot 120,000 in one step of 8 ms, while answers waited for it. | Each frame forgets a few more than it can have ended. |
 | 3 of 1,900 chaos seeds | A leader that had gone on alone broke at a refounded home, and gave new sequences to events that had long been shown. | A log with no other holder keeps its sequences. The other machine could have gone on only by a break. |
+| 5 of 2,000 chaos seeds | A standby whose plan was behind pinged a lone steward machine in every step, and each reply made a step. | Its inquiry keeps its own pace. |
 | Reading | New sequences put old admits into the break's stream, which is where a later process looks for what the break has covered. | It passes over events from before the break. |
 
 ## Figures
@@ -109,6 +110,22 @@ These are simulated times, with syncs of 0.4 to 0.8 ms and 2 to 2.7 ms a hop. No
 | A crash | 38 |
 | A power loss | 590 to 610 |
 | The leader's disk stalls | 540 to 630 |
+
+### Running ahead of the standby
+
+The first version wrote a frame only once both disks had the last, since the simulator had shown that running ahead only makes a queue at the standby's disk: a p99 of 1.91 ms against 1.71. On real processes that missed the aim of 1.5 times a lone edge's p99.
+Folders in memory showed why. The pair cost about 0.5 ms at the median with no disk at all, so the wait is mostly for two processes to wake each other, which the simulator does not count. The leader's disk stood idle meanwhile.
+
+These are three runs by turns of `verify/doors/pair/takeovers -takeovers 0 -calm 6s`, on a quiet 32-core machine with one disk. Each gives a paired and a lone edge 6,000 reserves a second.
+
+| Paired p99 in ms; its ratio to the lone edge's | The next frame waits for both disks | **Only for the leader's** |
+| --- | --- | --- |
+| Disks that are not trusted | 4.41, 4.90, 4.72; 1.49 to 1.57 | 3.50, 4.31, 3.90; 1.09 to 1.32 |
+| Trusted | 4.64, 4.90, 5.19; 1.41 to 1.45 | **8.14**, 4.12, 3.98; 1.11 to 1.18 |
+| In memory | 2.59, 2.84, 2.76; 1.46 to 1.53 | 2.90, 2.39, 2.71; 1.26 to 1.37 |
+
+In the run with 8.14 ms the machine waited for its host, and the lone edge took 6.87. The price is more frames: all processes together took 12% more CPU time, and the lone edge's p99 rose by about 0.2 ms.
+The loser is one condition in `Frames.Commit`, which commit 4791d302 has.
 
 ### A large book
 

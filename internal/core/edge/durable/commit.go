@@ -62,7 +62,7 @@ func (l *Frames) Commit(now, frameAt unit.Mono) unit.Mono {
 		l.Log.Abandon(&commitlog.NotSaving)
 	}
 	wake := min(l.Log.Watch(now), l.bypassDisk(now))
-	if (l.Log.Busy() || l.Mirror != nil && l.Mirror.Busy() || l.Records.History.HoldsLog) && !l.closing.begun {
+	if (l.Log.Busy() || l.Records.History.HoldsLog) && !l.closing.begun {
 		return wake
 	}
 	l.planCompaction(now)

@@ -39,7 +39,6 @@ type Config struct {
 // Mirror is the stream to the edge's other machine, if it has one.
 type Mirror interface {
 	Append(wire.Part) // It takes each frame as that is written.
-	Busy() bool       // The next frame is to wait.
 	Muted() bool      // The backups are to be sent nothing.
 
 	// These are as for a backup.Shipper.

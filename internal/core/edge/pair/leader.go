@@ -190,9 +190,6 @@ func (l *Leader) Congested() bool {
 	return l.stream.shift != 0 && l.stream.bytes >= windowBytes && l.lagging < beatsToRefuse
 }
 
-// Busy reports whether the next frame should wait, since the standby's disk has yet to finish the last.
-func (l *Leader) Busy() bool { return l.c.Log.Mirrored() && l.keepsUp() && len(l.stream.frames) > 0 }
-
 func (l *Leader) keepsUp() bool {
 	return l.stream.shift != 0 && l.stream.replaces == nil && !l.filling && l.said.Fit && l.lagging < beatsToDrop
 }
