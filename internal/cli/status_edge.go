@@ -181,11 +181,12 @@ func printRecovery(w io.Writer, e *v1.GetEdgeResponse) {
 	if slices.ContainsFunc(e.Fences, (*v1.Fence).GetEarlier) {
 		fmt.Fprintln(w, "It has a fence of an earlier start, which may hold admits that are missing if a disk was lost then.")
 	}
-	if e.PowerLoss == v1.PowerLoss_POWER_LOSS_FREE {
+	switch {
+	case e.PowerLoss == v1.PowerLoss_POWER_LOSS_FREE:
 		fmt.Fprintln(w, "A power loss would cost nothing, because its disk is trusted.")
-	} else if e.Pair.GetPaired() {
+	case e.Pair.GetPaired():
 		fmt.Fprintf(w, "A power loss of one half would cost nothing. One of both would fence its quota, because %s.\n", e.WhyPowerLossFences)
-	} else {
+	default:
 		fmt.Fprintf(w, "A power loss would fence its quota, because %s.\n", e.WhyPowerLossFences)
 	}
 	if e.SyncsOnce {

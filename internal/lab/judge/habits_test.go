@@ -6,11 +6,10 @@ import (
 )
 
 // startLow has a request of 600 kbps start at 100, and be raised so much later.
-func (s *story) startLow(at, raisedAfter time.Duration) int {
+func (s *story) startLow(at, raisedAfter time.Duration) {
 	s.Lowest = 100
 	i := s.admit(at, fromA, 600)
 	s.at(i).Option, s.at(i).RaiseMicros = 1, uint32(raisedAfter/time.Microsecond)
-	return i
 }
 
 func TestARaiseCountsFromItsAnswer(t *testing.T) {

@@ -122,9 +122,7 @@ func newAdvisedTrial(seed uint64, trace io.Writer, advice *rand.Rand) *trial {
 	if t.pairs && t.focus&(trusted|cabinets) == 0 && t.chance(0.5) {
 		t.focus = couples
 	}
-	if t.features = t.drawFeatures(); t.pairs && t.chance(0.8) { // An upgrade leaves a pair little time.
-		t.features &^= mixedReleases
-	}
+	t.features = t.drawFeatures()
 	if t.drawsOutages(seed) {
 		t.features |= outages
 	}

@@ -46,6 +46,9 @@ func (t *trial) drawFeatures() (f features) {
 	if t.oneEdge() && t.chance(0.3) {
 		f |= classes
 	}
+	if t.pairs && t.chance(0.8) { // An upgrade leaves a pair little time.
+		f &^= mixedReleases
+	}
 	return f
 }
 

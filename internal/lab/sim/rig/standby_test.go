@@ -285,7 +285,7 @@ func TestAStandbyThatWasLeftBehindWaitsForItsLeaderOrAnOperator(t *testing.T) {
 		c.standby.Resume()
 		c.confirmsNothing(c.standby, 10*time.Second)
 		c.giveUpOtherHalf(c.standby)
-		c.kept = c.kept[:2]                                                 // The last is the tail.
+		c.kept = c.kept[:2] // The last is the tail.
 		c.serves(5*time.Second, "the standby serves")
 		c.own.Unplugged = false
 		c.StartOn(c.own)
