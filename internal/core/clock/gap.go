@@ -70,7 +70,7 @@ func (k *Count) Measures() uint64 { return k.measures }
 
 // goOn continues the count of a log that was written by this stopwatch, and has every leap up to now.
 func (k *Count) goOn(log Account, now moment) {
-	k.leaps, k.ahead, k.gap, k.since = log.Leaps, 0, nil, tape{sightings: slices.Clone(log.Sightings)}
+	k.leaps, k.ahead, k.settled, k.gap, k.since = log.Leaps, 0, 0, nil, tape{sightings: slices.Clone(log.Sightings)}
 	k.downtime = downtime{furthest: span{origin: now.time - unit.Time(now.mono)}}
 	if i := k.since.find(k.own); i >= 0 {
 		last := k.since.sightings[i]
@@ -82,7 +82,7 @@ func (k *Count) goOn(log Account, now moment) {
 
 // reopen takes up any other log, with a gap since its end.
 func (k *Count) reopen(log Account, now moment) {
-	k.leaps, k.ahead, k.since = log.Leaps, 0, tape{sightings: slices.Clone(log.Sightings)}
+	k.leaps, k.ahead, k.settled, k.since = log.Leaps, 0, 0, tape{sightings: slices.Clone(log.Sightings)}
 	k.since.read(Reading{k.own, now.mono}, now.mono)
 	k.downtime = downtime{from: log.Reaches, sightings: log.Sightings}
 	k.downtime.read(Reading{k.own, now.mono}, now.mono)
