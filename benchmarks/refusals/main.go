@@ -5,6 +5,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"flag"
@@ -16,7 +17,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
@@ -70,7 +70,7 @@ func measure(ctx context.Context, ids int, exported bool) (err error) {
 	if err != nil {
 		return err
 	}
-	var lines strings.Builder
+	var lines lineCounter // To keep the lines would set off this process's collector, which would count as the edge's delay.
 	export := exec.CommandContext(ctx, program, "export", "--rejections", "--to", "-", "--state", filepath.Join(dir, "state"), "--dir", filepath.Join(dir, "cluster"))
 	if export.Stdout, export.Stderr = &lines, os.Stderr; exported {
 		err = export.Start()
@@ -91,8 +91,22 @@ func measure(ctx context.Context, ids int, exported bool) (err error) {
 	}
 	rejections := float64(len(refused) * batch)
 	fmt.Printf("| %d | %t | %.0f | %s | %s | %.2f | %d |\n", min(ids, int(rejections)), exported, rejections/duration.Seconds(), spread(refused), spread(admitted),
-		float64(cpu.Microseconds())/rejections, strings.Count(lines.String(), `"headroom.request.rejected"`))
+		float64(cpu.Microseconds())/rejections, lines.rejections)
 	return nil
+}
+
+// lineCounter counts the rejections in an export's output.
+type lineCounter struct {
+	rejections int
+	rest       []byte
+}
+
+func (c *lineCounter) Write(text []byte) (int, error) {
+	c.rest = append(c.rest, text...)
+	whole := bytes.LastIndexByte(c.rest, '\n') + 1
+	c.rejections += bytes.Count(c.rest[:whole], []byte(`"headroom.request.rejected"`))
+	c.rest = append(c.rest[:0], c.rest[whole:]...)
+	return len(text), nil
 }
 
 func childrensCPU() time.Duration {
