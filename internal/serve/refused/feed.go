@@ -72,7 +72,7 @@ func (f *Feed) Add(now time.Time, p *plan.Plan, self unit.NodeID, op call.Op, a 
 		f.latest++
 		r.Number = f.latest
 		*f.place(r.Number) = r
-	} else if held := *f.place(r.Number); held.Number == r.Number && held.ripens(now) {
+	} else if held := *f.place(r.Number); held.Number == r.Number && f.ripens(held, now) {
 		r.At = held.At
 		*f.place(r.Number) = r
 	}
@@ -82,7 +82,10 @@ func (f *Feed) Add(now time.Time, p *plan.Plan, self unit.NodeID, op call.Op, a 
 
 func (f *Feed) place(number uint64) **Refusal { return &f.ring[number%uint64(len(f.ring))] }
 
-func (r *Refusal) ripens(now time.Time) bool { return passes(r.Reason) && now.Sub(r.At) < Ripening }
+// ripens reports whether a refusal is held back. That holds up all later ones, so it ends once those fill half the ring.
+func (f *Feed) ripens(r *Refusal, now time.Time) bool {
+	return passes(r.Reason) && now.Sub(r.At) < Ripening && f.latest-r.Number < uint64(len(f.ring)/2)
+}
 
 // describe copies the request's strings into one allocation.
 func describe(now time.Time, p *plan.Plan, self unit.NodeID, op call.Op, a *call.Answer) *Refusal {
@@ -142,7 +145,7 @@ func (f *Feed) Read(now time.Time, after uint64, most int) Page {
 	page.Missed = page.Next - after
 	for page.Next < f.latest && len(page.Refusals) < most {
 		r := *f.place(page.Next + 1)
-		if r.ripens(now) {
+		if f.ripens(r, now) {
 			break
 		}
 		page.Refusals, page.Next = append(page.Refusals, r), r.Number

@@ -134,3 +134,15 @@ func BenchmarkAdd(b *testing.B) {
 		})
 	}
 }
+
+func TestARefusalIsNotHeldBackUntilLaterOnesAreLost(t *testing.T) {
+	b := newBench(8)
+	b.reject("a", call.QuotaOnItsWay, "access")
+	b.reject("b", call.LinkFull, "east")
+	b.expect(t, 0, "missed 0, [], next 0 of 2")
+	b.reject("c", call.LinkFull, "east")
+	b.reject("d", call.LinkFull, "east")
+	b.reject("e", call.LinkFull, "east")
+	b.reject("a", call.LinkFull, "east") // A reader may have had it already.
+	b.expect(t, 0, "missed 0, [a/2 b/1 c/1 d/1 e/1], next 5 of 5")
+}
