@@ -135,6 +135,7 @@ type fakeEdge struct {
 	horizon    time.Duration     // If set, it may promise no more.
 	yields     map[string]string // If set, each path refuses to renew one id: the first that asks.
 	draining   bool
+	advises    bool
 	dropsNotes bool        // It is at feature version 7.
 	revision   uint64      // This is the last that it gave out.
 	tails      [][2]uint64 // It has lost those after the first of each pair, up to the second.
@@ -270,7 +271,7 @@ func (e *fakeEdge) Batch(ctx context.Context, request *v1.BatchRequest, _ ...grp
 }
 
 func (e *fakeEdge) decide(o *v1.Operation) *v1.Result {
-	rejected := &v1.Result{Result: &v1.Result_Rejected{Rejected: &v1.Rejection{Reason: v1.Reason_REASON_LINK_FULL, Link: "core"}}}
+	rejected := &v1.Result{Result: &v1.Result_Rejected{Rejected: &v1.Rejection{Reason: v1.Reason_REASON_LINK_FULL, Link: "core", Advisory: new(e.advises)}}}
 	reserve, modify := o.GetReserve(), o.GetModify()
 	id := reserve.GetId() + modify.GetId() + o.GetExtend().GetId() + o.GetGet().GetId() + o.GetRelease().GetId()
 	entry, known := e.book[id]

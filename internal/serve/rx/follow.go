@@ -231,8 +231,11 @@ func (s *Server) noteLive(call *session, d direction, r *v1.Reservation, kind v1
 	if seen := call.legs[d].sighting; kind == listed && !call.ended && seen.Revision != 0 && seen.Revision != r.Revision {
 		call.doubts = append(call.doubts, seen)
 	}
+	late := kind == v1.Kind_KIND_ADMITTED && d == up && s.isBookedAfterItsEnd(call, r)
 	call.saw(d, r)
 	switch {
+	case late:
+		s.table.end(call, debts{release: true})
 	case kind == listed && call.ended: // The edge may have lost the release with its disk.
 		call.owed.release = call.owed.release || call.owed.abort == nil
 	case kind == listed && d == up && s.table.graves.cover(call.key, r.Revision):

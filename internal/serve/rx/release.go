@@ -23,6 +23,7 @@ func (s *Server) terminate(ctx context.Context, call *session) *result {
 	if e == nil {
 		e, refused = s.locate(ctx, call)
 	}
+	s.rememberUnbookedEnd(call, refused == sessionUnknown)
 	if refused == nil {
 		o := s.release(ctx, time.Now().Add(retryTime), e, call)
 		if o.ok() {

@@ -42,6 +42,26 @@ func (s *Server) hasCallsOnTrial(edge string) bool {
 	return s.onTrial(edge, s.config.Class) || s.onTrial(edge, cmp.Or(s.config.EmergencyClass, s.config.Class))
 }
 
+// rememberUnbookedEnd gives a grave to a call that is terminated without a booking, since another gateway may have a pass for it and go on asking.
+func (s *Server) rememberUnbookedEnd(call *session, unknown bool) {
+	nodes, _ := s.config.Fleet.Edges()
+	if known := s.table.stateOf(call); known.holds() || !slices.ContainsFunc(nodes, func(n *client.Node) bool { return s.hasCallsOnTrial(n.ID) }) {
+		return
+	}
+	s.table.locked(func() {
+		call.lastsUntil(time.Now().Add(s.config.Lifetime))
+		call.owed.release = call.owed.release && (!unknown || call.holds())
+	})
+}
+
+// isBookedAfterItsEnd reports whether an admit is the other gateway's, for such a call. It needs the table's lock.
+func (s *Server) isBookedAfterItsEnd(call *session, r *v1.Reservation) bool {
+	if call.legs[up].Revision != 0 || call.owed.abort != nil || !s.onTrial(call.edge.id, r.GetClass()) {
+		return false
+	}
+	return call.ended || len(call.jobs) == 0 && call.pass == nil && s.table.graves.cover(call.key, 0)
+}
+
 // passFrom is the pass for terms that a booked call lacks.
 func passFrom(booked outcome, wanted terms) pass {
 	r := booked.held[up]
