@@ -24,7 +24,7 @@ type admission struct {
 	stopping context.Context
 
 	rejections  *rejections
-	feed        *refused.Feed
+	feed        atomic.Pointer[refused.Feed]
 	dates       dateRequests
 	longestHold time.Duration
 	contest     contest

@@ -19,7 +19,8 @@ func TestARequestForADateIsARefusalOnlyIfNoneFollows(t *testing.T) {
 		node := new(stub)
 		node.plan.Store(&plan.Plan{Nodes: make([]plan.Node, 1), Classes: []plan.Class{{Name: "emergency"}, {Name: "tv"}}})
 		counts := metrics.New(node, node.Traffic, time.Now, func() {})
-		service := &admission{backend: node, calls: counts.Calls, feed: refused.NewFeed(8, time.Now()), rejections: newRejections(10)}
+		service := &admission{backend: node, calls: counts.Calls, rejections: newRejections(10)}
+		service.feed.Store(refused.NewFeed(8, time.Now()))
 		about := func(id string) call.Reservation { return call.Reservation{ID: id, Owner: id, Class: "emergency"} }
 		for _, id := range []string{"dated", "undated"} {
 			service.answered(call.Reserve, &call.Answer{Outcome: call.Rejected, Reason: call.CatchingUp, EdgeTime: 1, Reservation: about(id)})

@@ -25,6 +25,7 @@ type Lead struct {
 	mu      sync.Mutex
 	claim   Claim
 	changed chan struct{}
+	ended   func() // It is called as the node stops leading in a run.
 }
 
 // Set takes the node's claim. It must also be called when the plan gives the node another partner.
@@ -34,7 +35,16 @@ func (l *Lead) Set(c Claim) {
 	if l.changed != nil {
 		close(l.changed)
 	}
+	if l.ended != nil && l.claim.Run != 0 && c.Run != l.claim.Run {
+		l.ended()
+	}
 	l.claim, l.changed = c, nil
+}
+
+func (l *Lead) atEachEnd(ended func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ended = ended
 }
 
 func (l *Lead) get() (_ Claim, changed <-chan struct{}) {

@@ -217,3 +217,27 @@ func TestAnEdgeWithoutAStandbyNeedNotBeAskedForOneTwice(t *testing.T) {
 		t.Errorf("an edge with no news answered %v", answer)
 	}
 }
+
+// An export that was away meanwhile must learn that the other half has refused ids too.
+func TestAHalfThatLeadsAgainHasANewFeedOfRefusals(t *testing.T) {
+	own, standby := startPair(t)
+	c := own.connect(client.Options{})
+	read := func(after *v1.ListRefusedResponse) *v1.ListRefusedResponse {
+		page, err := c.Rejections.ListRefused(t.Context(), &v1.ListRefusedRequest{Feed: after.GetFeed(), After: after.GetNext()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return page
+	}
+	own.takeOver(1)
+	first := read(nil)
+	own.lead.Set(Claim{Run: 1})
+	if same := read(first); same.Feed != first.Feed {
+		t.Error("the feed has changed within one run")
+	}
+	own.handOver(standby, 2)
+	standby.handOver(own, 3)
+	if later := read(first); later.Feed == first.Feed {
+		t.Error("nothing shows that the other half has led")
+	}
+}

@@ -19,7 +19,8 @@ func TestACallAtTheLimitHoldsUpNothing(t *testing.T) {
 		node := &stub{stalled: true}
 		node.arrived.L = &node.mu
 		node.plan.Store(new(plan.Plan))
-		service := &admission{backend: node, background: new(background), calls: metrics.New(node, node.Traffic, time.Now, func() {}).Calls, feed: refused.NewFeed(8, time.Now()), rejections: newRejections(1)}
+		service := &admission{backend: node, background: new(background), calls: metrics.New(node, node.Traffic, time.Now, func() {}).Calls, rejections: newRejections(1)}
+		service.feed.Store(refused.NewFeed(8, time.Now()))
 		who := &caller{party: newParties(&Config{Backend: node}, limits{}, service.background).operators}
 		ctx, began, refused := intake.NewContext(who.calls(t.Context()), new(intake.Conn)), time.Now(), 0
 		for range maxLoad/(1+callLoad) + 10 {

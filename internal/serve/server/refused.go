@@ -17,7 +17,13 @@ import (
 )
 
 func (a *admission) registerRefused(s *rpc.Server, r routes) {
-	a.feed = refused.NewFeed(a.rejections.limit, time.Now())
+	begin := func() { a.feed.Store(refused.NewFeed(a.rejections.limit, time.Now())) }
+	begin()
+	a.guard.half.lead.atEachEnd(func() { // The other half may lead before this one does again, and only a new feed tells an export so.
+		if _, paired := a.backend.Plan().Partner(a.backend.Self()); paired {
+			begin()
+		}
+	})
 	v1.RegisterRejectionServiceServer(s, v1.UnimplementedRejectionServiceServer{}) // This is for reflection.
 	serveReaders(s, r, v1.RejectionService_ListRefused_FullMethodName, pageReads, a.listRefused)
 }
@@ -27,13 +33,13 @@ func (a *admission) noteRefused(op call.Op, answer *call.Answer) {
 	if answer.Outcome != call.Rejected {
 		return
 	}
-	if news := a.feed.Add(time.Now(), a.backend.Plan(), a.backend.Self(), op, answer); news != nil {
+	if news := a.feed.Load().Add(time.Now(), a.backend.Plan(), a.backend.Self(), op, answer); news != nil {
 		a.calls.Refused(news)
 	}
 }
 
 func (a *admission) listRefused(ctx context.Context, m *v1.ListRefusedRequest, header http.Header) (*rpc.Encoded, error) {
-	feed, after := a.feed, m.After
+	feed, after := a.feed.Load(), m.After
 	if m.Feed != feed.Name {
 		after = 0
 	}
