@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"syscall"
@@ -45,6 +46,8 @@ edges: [{id: e0, paths: {open: [access, ring], full: [access, ring, full]}}]
 
 func main() {
 	flag.Parse()
+	debug.SetGCPercent(-1) // The callers' own pauses would count as latency.
+	debug.SetMemoryLimit(4 << 30)
 	fmt.Println("| Ids | Export | Rejections a second | Their batches' p50, p99, ms | Admits' p50, p99, ms | The edge's CPU, µs a rejection | Exported |\n| --- | --- | --- | --- | --- | --- | --- |")
 	for _, exported := range slices.Compact([]bool{false, *exports}) {
 		for _, ids := range []int{1 << 30, 1000} {
@@ -70,7 +73,7 @@ func measure(ctx context.Context, ids int, exported bool) (err error) {
 	if err != nil {
 		return err
 	}
-	var lines lineCounter // To keep the lines would set off this process's collector, which would count as the edge's delay.
+	var lines lineCounter
 	export := exec.CommandContext(ctx, program, "export", "--rejections", "--to", "-", "--state", filepath.Join(dir, "state"), "--dir", filepath.Join(dir, "cluster"))
 	if export.Stdout, export.Stderr = &lines, os.Stderr; exported {
 		err = export.Start()
@@ -80,6 +83,7 @@ func measure(ctx context.Context, ids int, exported bool) (err error) {
 		refused, admitted, err = storm(ctx, cluster.Edges()[0].API, ids)
 	}
 	time.Sleep(time.Second)
+	debug.FreeOSMemory()
 	before := childrensCPU() // A child counts once it has ended.
 	err = errors.Join(err, cluster.Stop())
 	cpu := childrensCPU() - before
