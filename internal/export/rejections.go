@@ -21,6 +21,11 @@ import (
 const (
 	rejectedType = "headroom.request.rejected"
 	missingType  = "headroom.rejections.missing"
+
+	// noFeed stands for an edge of a release that has none, so that the target is told of that time once the edge is upgraded.
+	noFeed = "none"
+	// clockDoubt is how far this machine's clock may be ahead of an edge's. A quiet edge's place is also saved only so often.
+	clockDoubt = time.Minute
 )
 
 var errNoRejections = errors.New("its release keeps no rejections for an export; upgrade it")
@@ -29,7 +34,7 @@ var errNoRejections = errors.New("its release keeps no rejections for an export;
 type feedPlace struct {
 	Feed  string `json:"feed"`
 	After uint64 `json:"after,string"`
-	Since int64  `json:"since"` // The last of them was then, or else the feed began then, in Unix milliseconds.
+	Since int64  `json:"since"` // It has all from before then, in Unix milliseconds.
 }
 
 func (s *State) advanceRejections(edge string, to feedPlace) {
@@ -48,8 +53,13 @@ func (f *follower) followRejections(ctx context.Context, at feedPlace) error {
 	for {
 		var page *v1.ListRefusedResponse
 		size, rest := f.pace()
+		asked := time.Now()
 		err := f.persist(ctx, &reading, func() (_ bool, err error) {
 			page, err = f.listRefused(ctx, &v1.ListRefusedRequest{Feed: at.Feed, After: at.After, PageSize: size})
+			if errors.Is(err, errNoRejections) && at.Feed == "" {
+				at = feedPlace{Feed: noFeed, Since: asked.UnixMilli()}
+				f.State.advanceRejections(f.edge, at)
+			}
 			return false, err
 		})
 		if err == nil {
@@ -57,6 +67,9 @@ func (f *follower) followRejections(ctx context.Context, at feedPlace) error {
 		}
 		if err != nil {
 			return err
+		}
+		if page.Next == page.Latest { // Otherwise a notice would reach back to the edge's last refusal, which may be days ago.
+			at.Since = max(at.Since, asked.Add(-clockDoubt).Truncate(clockDoubt).UnixMilli())
 		}
 		if f.State.advanceRejections(f.edge, at); goal.Feed != page.Feed {
 			goal = feedPlace{Feed: page.Feed, After: page.Latest}

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -29,7 +30,7 @@ func (f *fakeFeed) ListRefused(_ context.Context, r *v1.ListRefusedRequest) (*v1
 	if r.Feed != f.name {
 		r.After = 0
 	}
-	page := &v1.ListRefusedResponse{Feed: f.name, BeganAt: timestamppb.Now(), Next: max(r.After, f.first-1), Latest: f.last}
+	page := &v1.ListRefusedResponse{Feed: f.name, BeganAt: timestamppb.New(time.Now().AddDate(0, 0, -7)), Next: max(r.After, f.first-1), Latest: f.last}
 	if page.Missed = page.Next - r.After; page.Next < f.last {
 		page.Next++
 		page.Refused = []*v1.Refused{{Number: page.Next, Id: "x", At: timestamppb.Now()}}
@@ -54,6 +55,26 @@ func TestMissingRejectionsAreToldToTheOperatorAndTheTarget(t *testing.T) {
 	r.check(r.run(withFeed("B", 1, 1)))
 	r.expect("")
 	r.fails(r.run(new(fakeEdge)), "upgrade it")
+}
+
+func TestANoticeDoesNotReachBackOverDaysInWhichNothingWasRefused(t *testing.T) {
+	r := newTrial(t)
+	r.rejections = true
+	r.check(r.run(withFeed("A", 1, 0)))
+	r.check(r.run(withFeed("B", 1, 0)))
+	var notice struct{ Data struct{ Since time.Time } }
+	r.check(json.Unmarshal([]byte(r.out.String()), &notice))
+	if ago := time.Since(notice.Data.Since); ago < clockDoubt || ago > time.Hour {
+		t.Errorf("the notice begins %v ago", ago)
+	}
+}
+
+func TestTheTimeInWhichAnEdgeRanAnEarlierReleaseIsSaidToBeMissing(t *testing.T) {
+	r := newTrial(t)
+	r.rejections = true
+	r.fails(r.run(new(fakeEdge)), "upgrade it")
+	r.check(r.run(withFeed("A", 1, 1)))
+	r.expect("rejections may be missing", "e0/rejected/none/end", "e0/rejected/A/1")
 }
 
 func TestATargetThatForgetsGetsRejectionsAgain(t *testing.T) {
