@@ -41,7 +41,8 @@ func TrialWarning(t plan.Trial) string {
 		return ""
 	}
 	return "With enforce: false, rejections are only advice " + strings.Join(where, " and ") +
-		". That traffic flows without being booked, so the real links that it crosses are not protected, for any class."
+		". That traffic flows without being booked, so the real links that it crosses are not protected, for any class. " +
+		"The limits of tenants and owners are only advice there too."
 }
 
 func counted(one, several string, names []string) string {
