@@ -233,3 +233,38 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Some edges still follow an old version of the topology."
+
+  # These are for grafana.json. Most have a sample only for a minute in which something happened, so a week of a large fleet is quick to read.
+  - name: headroom-planning
+    interval: 1m
+    rules:
+      # increase() would leave out a new series' first value. The four cases are a counter that goes on, one that is new or reset,
+      # one whose edge was not scraped for a while, and one of a process that has just been found. The offset lets a scrape finish.
+      - record: node:headroom_refused:increase1m
+        expr: |
+          sum by (node, link, class, reason, advisory) (
+              headroom_refused_total offset 1m - headroom_refused_total offset 2m >= 0
+              or headroom_refused_total offset 1m and on (job, instance) up offset 2m == 1
+              or headroom_refused_total offset 1m - last_over_time(headroom_refused_total[1h] offset 2m) >= 0
+              or headroom_refused_total offset 1m and on (job, instance) time() - headroom_process_start_time_seconds offset 1m < 3600
+          ) > 0
+      - record: link:headroom_refused:increase1m
+        expr: sum by (link, class, reason, advisory) (node:headroom_refused:increase1m)
+      - record: link:headroom_refused_kbps:increase1m
+        expr: |
+          sum by (link, class, reason) (
+              headroom_refused_kbps_total offset 1m - headroom_refused_kbps_total offset 2m >= 0
+              or headroom_refused_kbps_total offset 1m and on (job, instance) up offset 2m == 1
+              or headroom_refused_kbps_total offset 1m - last_over_time(headroom_refused_kbps_total[1h] offset 2m) >= 0
+              or headroom_refused_kbps_total offset 1m and on (job, instance) time() - headroom_process_start_time_seconds offset 1m < 3600
+          ) > 0
+      - record: link:headroom_link_refused_kbps:max1m
+        expr: max by (link) (max_over_time(headroom_link_refused_kbps[1m])) > 0
+      - record: link:headroom_link_capacity_kbps:refusing
+        expr: max by (link) (last_over_time(headroom_link_capacity_kbps[5m])) and on (link) link:headroom_refused:increase1m
+      - record: link:headroom_link_reserved:top10
+        expr: topk(10, max by (link) (headroom_link_kbps{state="reserved"}) / (max by (link) (headroom_link_capacity_kbps) > 0))
+      - record: link:headroom_link_reserved:full
+        expr: max by (link) (headroom_link_kbps{state="reserved"}) / (max by (link) (headroom_link_capacity_kbps) > 0) >= 0.95
+      - record: link:headroom_link_frozen:ratio
+        expr: (max by (link) (headroom_link_kbps{state="frozen"}) > 0) / (max by (link) (headroom_link_capacity_kbps) > 0)

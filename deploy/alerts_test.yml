@@ -461,3 +461,19 @@ tests:
         exp_alerts:
           - exp_labels: {job: headroom, pair: edge-1, severity: warning}
             exp_annotations: {summary: "edge-1 is not paired with its standby, so it would stop with the machine that leads it."}
+
+  - name: "The planner's rules count each refusal once: in a new series, after a restart, and after a gap"
+    interval: 1m
+    input_series:
+      - {series: 'up{job="headroom", instance="a"}', values: 1x9 0x9 1x9 0x79 1x9}
+      - {series: 'headroom_process_start_time_seconds{job="headroom", instance="a"}', values: -9000+0x9 stale _x9 -9000+0x9 stale _x79 -9000+0x9}
+      - {series: 'headroom_refused_total{job="headroom", instance="a", node="a", link="x"}', values: _x3 100 100 110 110 4 4 4 stale _x9 9x9 stale _x79 9x9}
+      - {series: 'headroom_link_kbps{link="x", state="frozen"}', values: 0 25 0}
+      - {series: 'headroom_link_capacity_kbps{link="x"}', values: 100x2}
+    promql_expr_test:
+      - expr: sum_over_time(link:headroom_refused:increase1m[3h])
+        eval_time: 2h
+        exp_samples: [{labels: '{link="x"}', value: 119}]
+      - expr: max_over_time(link:headroom_link_frozen:ratio[3h])
+        eval_time: 2h
+        exp_samples: [{labels: '{link="x"}', value: 0.25}]

@@ -157,7 +157,7 @@ type dashboard struct {
 
 // ask returns a query's values by the values of their labels.
 func ask(prometheus, query string) (map[string]float64, error) {
-	query = strings.NewReplacer("$__range", "10m", "$__interval", "1s", "$__rate_interval", "1m", "$class", ".*").Replace(query)
+	query = strings.NewReplacer("$__range", "10m", "$__interval_ms", "600000", "$__interval", "10m", "$class", ".*").Replace(query)
 	response, err := http.PostForm(prometheus+"/api/v1/query", url.Values{"query": {query}})
 	if err != nil {
 		return nil, err
@@ -206,7 +206,11 @@ func TestTheDashboardNamesTheLinkToUpgrade(t *testing.T) {
 	}
 	refuse(t.Context(), "burst", burst, 0)
 	address := rig.FreeAddress(t)
-	config := fmt.Sprintf("global: {scrape_interval: 1s}\nscrape_configs: [{job_name: headroom, http_sd_configs: [{url: %q}]}]", n.API("e0")+"/targets")
+	rules, err := os.ReadFile("../../../deploy/alerts.yml")
+	rig.Check(t, err)
+	quick := strings.NewReplacer("interval: 1m", "interval: 2s", "offset 1m", "offset 2s", "offset 2m", "offset 4s").Replace(string(rules))
+	config := fmt.Sprintf("global: {scrape_interval: 1s}\nrule_files: [%q]\nscrape_configs: [{job_name: headroom, http_sd_configs: [{url: %q}]}]",
+		rig.WriteFile(t, "rules.yml", quick), n.API("e0")+"/targets")
 	rig.Start(t, program, "--config.file", rig.WriteFile(t, "prometheus.yml", config), "--storage.tsdb.path", t.TempDir(), "--web.listen-address", address)
 	rig.Eventually(t, func() error {
 		up, err := ask("http://"+address, "count(count_over_time(headroom_edge_info[1m]) > 1)")
@@ -225,8 +229,8 @@ func TestTheDashboardNamesTheLinkToUpgrade(t *testing.T) {
 	about := func(labels string, value float64) row { return row{labels, value * 0.97, value * 1.03} }
 	const all = burst + later
 	want := []row{
-		about("outward", all), about("outward", 4000*all), {"outward", 2000 * all, 8000 * all}, about("outward", 10_000), {"outward", 0.5, 1}, {"outward", 0, 0},
-		{"outward", 1, 8000 * all}, about("outward", 0.99), {"link_full", 1, all}, {"true tv", 1, 2 * all}, about("e0 tv", all/2), about("inward link_down", all),
+		about("outward", all), about("outward", 4000*all), {"outward", 2000 * all, 8000 * all}, about("outward", 10_000), {"outward", 1, 300}, {},
+		{"outward", 1, 8000 * all}, about("outward", 0.99), about("link_full", all/10), about("true tv", 2*all/10), about("e0 tv", all/2), about("inward link_down", all),
 	}
 	for _, panel := range d.Panels {
 		for _, target := range panel.Targets {
@@ -236,6 +240,7 @@ func TestTheDashboardNamesTheLinkToUpgrade(t *testing.T) {
 				got, err := ask("http://"+address, target.Expr)
 				value, found := got[w.labels]
 				right := found && w.least <= value && value <= w.most && (panel.Title != d.Panels[0].Title || len(got) == 1)
+				right = right || w == row{} && len(got) == 0 // Nothing was frozen.
 				return errors.Join(err, rig.Unless(right, "%s: %s gives %v, and not %v", panel.Title, target.Expr, got, w))
 			})
 		}
