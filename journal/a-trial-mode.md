@@ -40,6 +40,26 @@ Rx keeps a call wholly in its reservations, so that any gateway can serve it. An
 
 - It sees the booking expire, and would abort the call. On trial, it leaves that to the gateway that served the call last.
 - It gets an update of a session that no edge has. If the subscriber's edge is on trial, it opens the call.
-- It gets the termination, and the first gateway goes on asking. So a call that is booked late is [asked about](asking-the-rx-peer.md). A peer that gives no answer leaves it booked for its lifetime, which is the price.
+- It gets the termination, and the first gateway goes on asking. So a call that is booked late is [asked about](asking-the-rx-peer.md). That was not enough, as the next section tells.
 
 A pass that runs out aborts nothing, since the other gateway may have renewed the call unseen.
+
+## What a model tester found
+
+**A call that ends at the other gateway.** The question to the peer goes only on the connection that brought the call. But a peer turns to the other gateway just because it has lost that connection, and Kamailio never answers anyway. So the ended call usually stayed booked.
+
+| Option | Why not, or why |
+| --- | --- |
+| The other gateway bars the id at every edge on trial, since a termination names no subscriber. | Each such call costs 400 syncs, and a bar lasts only a minute. |
+| The first gateway drops a pass whose id was free and has since ended, and asks on the peer's next connection. | It was built. It took two flags, and still needed a peer that answers. |
+| **The other gateway remembers the termination for a lifetime, and releases the booking when its event comes.** | Chosen. A test of the second option failed because the call was *not* booked: the other gateway did this already, but only for a minute. Graves now hold it longer. |
+
+A grave acts on an admit only on trial, and not on the gateway's own, since a peer may break the rule that a Session-Id is never used again.
+
+**An expired id stays dead for a minute or two**, and its call or session learns of enforcement only then. That stays. These were weighed, and none was built.
+
+- The edge could let a Reserve that names the expired revision pass its tombstone. But a tombstone does not say whether its id was released or expired, so a late copy could undo a Release.
+- A stand-in id, such as the gate uses, hides the call from the other gateway and from an operator's Release.
+- The directory could end such a call as soon as the trial is over. That cuts off calls that would fit, to spare at most two minutes on a link that was unprotected until then.
+
+**Tenants' limits** are advice too, and a tenant chooses its class. Only the manual's "whatever its reason" said so, and now the warning does.

@@ -22,9 +22,21 @@ An edge that holds too little of a link first says that quota is on its way, and
 
 A series for each link, class and reason of each edge could be 400 × 30 × 8 × 8. Summing at the stewards would bound that by the links, but adds to every report, and moves with the leader. Instead a series exists only once it has counted, the reasons that blame no link share one, and an edge names at most 64.
 
-Prometheus's `increase` misses a new series' first value. In the test, 1,000 of 1,200 refusals come before the first scrape. The dashboard's tables add that value back. Showing zero for a series' first minute would have done without that, but only if the scrapes are closer than a minute.
+Prometheus's `increase` misses a new series' first value. In the test, 1,000 of 1,200 refusals come before the first scrape. The dashboard adds that value back. Showing zero for a series' first minute would have done without that, but only if the scrapes are closer than a minute.
 
-Each query is tested against a real Prometheus. The file has never been loaded into Grafana itself, since no build of it was at hand.
+At first the queries read the edges' counters themselves, the first table twelve times over. With made-up series for 400 edges and 2,000 links, eleven hours at one scrape a minute took 25 s of CPU, and 110 million samples. A week at four scrapes a minute has 61 times as many.
+Recording rules now keep each minute's increase, and only if it is above zero. A week takes 0.9 s. The price is 1.2 s a minute for the rules, and no history from before they were loaded.
+
+Each query and rule is tested against a real Prometheus. The file's fields were compared with Grafana's published schema by eye. It has never been loaded into Grafana itself, since no build of it was at hand.
+
+## Gaps that had no notice
+
+A model tester held the export against the callers' record, and read the code for what such a run would not meet.
+
+- If a pair's lead went away and came back while the export lagged, the same process answered with the same feed, and the other half's refusals vanished. A half now begins a new feed when it stops leading.
+- An edge that still ran 0.8.0 was named on standard error, but the target was never told of that time.
+- The opposite fault: a restart's notice reached back to the edge's last refusal, so an upgrade on Tuesday cast doubt on Saturday. It now reaches back to a minute or two before the last read.
+- A storm always lost 0.4 to 3% of its ids, which looked like an export that was too slow. It was one refusal for quota on its way, which held the feed back for a second while 50,000 later ones went into 32,768 places. The holding now ends when half the ring is waiting, and none is lost.
 
 ## What it costs
 
@@ -38,4 +50,12 @@ These are the admits' p99 in ms beside 50,000 rejections a second, with [the man
 | With the feed | 2.5 to 3.5 | 3.6 to 4.3 | 4.7 to 5.8 |
 | And the cheaper list | 2.8 to 3.3 | 3.6 to 4.4 | 4.6 to 5.7 |
 
-So the feed is within the noise, and the cheaper list's gain does not show from outside. **Exporting such a storm does slow answers**, by about 1 ms at p99, which misses the aim. The edge then also builds and encodes 50,000 messages a second. Resting between pages would spare the answers and lose more of the storm. Encoding straight from the ring is the next thing to try.
+So the feed is within the noise, and the cheaper list's gain does not show from outside. Exporting such a storm seemed to slow answers by about 1 ms at p99. There were three guesses at the cause. Each row adds to the one before, and runs in which the machine waited for its processors are in brackets.
+
+| The admits' p99 in ms, with all ids new | Not exported | Exported |
+| --- | --- | --- |
+| The benchmark counts the export's lines, and no longer keeps 160 MB of them. | 4.2 to 4.5 | 5.0 to 5.5 |
+| Its callers also collect no garbage, as in the other benchmarks. | 3.6, 3.9 (4.2, 4.6) | 3.9, 4.1 (4.1, 7.8) |
+| The edge also encodes a page in slices, with one message for all of its refusals. | 3.2 to 3.9 (5.0) | 3.9 to 4.3 (5.6) |
+
+Half of the delay or more was the callers' own collector. The encoder, which was the first guess, gains nothing that shows from outside. It stays because a page is no longer encoded in one piece. **About 0.4 ms is left**, and from 0 to 1.1 ms in single runs, so the aim is still missed.

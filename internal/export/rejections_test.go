@@ -63,7 +63,7 @@ func TestANoticeDoesNotReachBackOverDaysInWhichNothingWasRefused(t *testing.T) {
 	r.check(r.run(withFeed("A", 1, 0)))
 	r.check(r.run(withFeed("B", 1, 0)))
 	var notice struct{ Data struct{ Since time.Time } }
-	r.check(json.Unmarshal([]byte(r.out.String()), &notice))
+	r.check(json.Unmarshal(r.out.Bytes(), &notice))
 	if ago := time.Since(notice.Data.Since); ago < clockDoubt || ago > time.Hour {
 		t.Errorf("the notice begins %v ago", ago)
 	}

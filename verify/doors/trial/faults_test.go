@@ -114,7 +114,7 @@ func TestAnExportHasEachRefusedIDOnceOrSaysThatItIsMissing(t *testing.T) {
 	n.Do(workload.Restart, "e0")
 	n.Do(workload.Cut, "e2")
 	_ = running.Stop(syscall.SIGKILL) // Its error says only that it was killed.
-	running = export()
+	export()
 	time.Sleep(time.Second)
 	n.Do(workload.Heal, "e2")
 	time.Sleep(time.Second)
