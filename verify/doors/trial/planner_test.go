@@ -73,14 +73,15 @@ func TestEveryTargetGetsEachRefusedIDOnce(t *testing.T) {
 	n.fill(10_000)
 	state := filepath.Join(t.TempDir(), "state.json")
 	n.export("-", state) // The filler may have had to wait for quota.
+	// Both rates are above the capacity. For a lower one, an edge may say that quota is on its way until it hears from the steward.
 	for range 20 {
-		byLinks := request("by-links", 700, time.Minute)
+		byLinks := request("by-links", 10_700, time.Minute)
 		byLinks.Path, byLinks.Links, byLinks.Class = "", []string{"outward"}, "call"
-		_, first := n.edge.Reserve(t.Context(), request("film", 8000, time.Minute))
+		_, first := n.edge.Reserve(t.Context(), request("film", 18_000, time.Minute))
 		_, second := n.Client("e0").Reserve(t.Context(), byLinks)
 		rig.Check(t, rig.Unless(first != nil && second != nil, "a full link admitted"))
 	}
-	const want = "e0 by-links {[outward] outward call REASON_LINK_FULL 700 false}\ne1 film {[core outward] outward tv REASON_LINK_FULL 8000 true}"
+	const want = "e0 by-links {[outward] outward call REASON_LINK_FULL 10700 false}\ne1 film {[core outward] outward tv REASON_LINK_FULL 18000 true}"
 	saved, err := os.ReadFile(state)
 	rig.Check(t, err)
 	fromSaved := func() string { return rig.WriteFile(t, "state.json", string(saved)) }
@@ -145,7 +146,7 @@ func answersTheManualsQuestion(t *testing.T, lines string) {
 	script = strings.NewReplacer("2027-01-09", first.Time.UTC().Format(time.DateOnly), "events.jsonl", rig.WriteFile(t, "events.jsonl", lines+lines+notice)).Replace(script)
 	out, err := rig.Run("sh", "-ec", script)
 	rig.Check(t, err)
-	has(t, out, "1\t8000\toutward\ttv\tREASON_LINK_FULL\n", "1\t700\toutward\tcall\tREASON_LINK_FULL\n", "e2\t2020")
+	has(t, out, "1\t18000\toutward\ttv\tREASON_LINK_FULL\n", "1\t10700\toutward\tcall\tREASON_LINK_FULL\n", "e2\t2020")
 }
 
 type dashboard struct {
