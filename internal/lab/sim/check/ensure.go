@@ -162,7 +162,7 @@ func (c *Checker) followWishes(o *op, r *reservation, got *call.Reservation) {
 	}
 	if k != nil && k.revision.SameLife(got.Revision) {
 		keeps := got.Rate >= k.rate && got.Group == k.group && got.Path == k.path
-		if !keeps && last != nil && !mayHave(func(e *op) bool { return e.Sequence > last.Sequence }) {
+		if !keeps && last != nil && last.order <= o.order && !mayHave(func(e *op) bool { return e.Sequence > last.Sequence }) {
 			c.Fail(Undone, "%s on n%d is moved or lowered to %+v, with no sequence above %d", r.id, o.edge.id, *got, last.Sequence)
 		}
 		return
