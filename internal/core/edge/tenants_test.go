@@ -176,7 +176,9 @@ func TestWhatATenantMayNoLongerUseRunsToItsExpiry(t *testing.T) {
 			if got := c.atOnce(0, about(held, call.Get)); got.Expires != held.Expires {
 				t.Fatalf("it has become %+v", got)
 			}
-			c.Run(time.Minute + 100*time.Millisecond) // Its room is kept a little longer after the reboot.
+			c.Run(held.Expires.Sub(c.Time()))
+			c.uses(0, 4*mbps, 0, 4*mbps)
+			c.Run(100 * time.Millisecond)
 			if c.uses(0, 0, 0, 0); c.node(0).Edge().Lapsed != 1 {
 				t.Fatalf("%d have lapsed", c.node(0).Edge().Lapsed)
 			}

@@ -56,6 +56,7 @@ func (s ClassSums) At(rank int) unit.Kbps {
 // Outdates reports whether some sums are so far from those that were last told that a request might be decided otherwise. The rest is what all
 // others will have. Of so many tellers together, the untold part stays within half of the distance to the capacity. A fall is let
 // pass until it is worth a two-hundredth of that, or every release on a full link would cost a message to each of its edges.
+// One request can ask for all of the room, so a hundredth of the capacity is always told.
 func (s ClassSums) Outdates(told, rest ClassSums, capacity unit.Kbps, tellers int) bool {
 	if slices.Equal(s, told) {
 		return false
@@ -64,6 +65,16 @@ func (s ClassSums) Outdates(told, rest ClassSums, capacity unit.Kbps, tellers in
 		room, rise := capacity-rest.At(rank)-is, is-told.At(rank)
 		margin := max(room, -room) / 2
 		if rise*unit.Kbps(tellers) > margin || -rise*unit.Kbps(tellers) > max(margin, capacity/200) {
+			return true
+		}
+	}
+	return s.Drifted(told, capacity, 1)
+}
+
+// Drifted reports whether so many tellers together would be a hundredth of the capacity off, if each were as far from what it last told.
+func (s ClassSums) Drifted(told ClassSums, capacity unit.Kbps, tellers int) bool {
+	for rank, is := range s {
+		if rise := is - told.At(rank); max(rise, -rise)*unit.Kbps(tellers) > capacity/100 {
 			return true
 		}
 	}

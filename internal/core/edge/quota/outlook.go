@@ -32,7 +32,8 @@ type accountOutlook struct {
 
 	forecasts []*Forecast
 	changed   bool // Some of them may be worth telling.
-	toldAt    unit.Mono
+	lookedAt  unit.Mono
+	tellAt    unit.Mono     // If it is not zero, they are told by then.
 	gap       time.Duration // They are looked at no more often.
 }
 
@@ -143,19 +144,37 @@ func (q *Accounts) RefusalAhead(f *Forecast, more unit.Kbps, class, besideUpTo i
 // reviewOutlook has a report sent if the steward's idea of the forecasts is outdated, and returns when to look again.
 func (q *Accounts) reviewOutlook(now unit.Mono, a *account) unit.Mono {
 	o := &a.outlook
-	if !o.changed || o.owed && a.urgent {
+	if o.owed && a.urgent {
 		return unit.Never
 	}
-	if due := o.toldAt.Add(o.gap); now < due {
-		return due
+	lookAt := o.lookedAt.Add(o.gap)
+	if o.changed && now >= lookAt {
+		o.changed, o.lookedAt, o.tellAt = false, now, min(cmp.Or(o.tellAt, unit.Never), q.worthTellingAt(now, o))
 	}
-	o.changed, o.toldAt = false, now
-	if slices.ContainsFunc(o.forecasts, func(f *Forecast) bool {
-		return q.ownSums(f).Outdates(f.told, f.others, f.Capacity, max(f.Share.Of.sharers, 1))
-	}) {
+	due := cmp.Or(o.tellAt, unit.Never)
+	switch {
+	case now >= due:
 		o.owed, a.urgent, a.news = true, true, true
+		return unit.Never
+	case o.changed:
+		return min(due, lookAt)
 	}
-	return unit.Never
+	return due
+}
+
+// worthTellingAt has small changes told late, since they mostly cancel out, and matter only to a very large request.
+func (q *Accounts) worthTellingAt(now unit.Mono, o *accountOutlook) unit.Mono {
+	const driftTime = time.Second
+	at := unit.Never
+	for _, f := range o.forecasts {
+		switch sums, tellers := q.ownSums(f), max(f.Share.Of.sharers, 1); {
+		case sums.Outdates(f.told, f.others, f.Capacity, tellers):
+			return now
+		case sums.Drifted(f.told, f.Capacity, tellers):
+			at = now.Add(driftTime)
+		}
+	}
+	return at
 }
 
 // takeOutlook is for a report that is about to be sent. A renewal tells what was too little to be news.
@@ -172,7 +191,7 @@ func (q *Accounts) takeOutlook(a *account, full, renewal bool) *wire.Outlook {
 		f.told = q.ownSums(f)
 		told.Ahead = append(told.Ahead, wire.Foreseen{Link: f.Share.Link, At: f.At, UpTo: f.told})
 	}
-	if o.told, o.owed, o.changed = told, false, false; full && told.IsZero() {
+	if o.told, o.owed, o.changed, o.tellAt = told, false, false, 0; full && told.IsZero() {
 		return nil
 	}
 	return &told
