@@ -66,6 +66,7 @@ type Checker struct {
 	stewards    []*steward
 	committed   map[unit.LinkID]bool // the limits that a committed ledger has had
 	proposed    []*plan.Plan
+	foreseenAt  map[plan.Crossing]unit.Time
 	refoundedAt unit.Time // a refounded steward last committed its first entry then
 	dormant     map[*world.Machine]*process
 	excuses     map[*world.Machine]*excuse
@@ -124,7 +125,7 @@ type process struct {
 // New returns a checker for a cluster founded with p.
 func New(w *world.World, p *plan.Plan) *Checker {
 	c := &Checker{
-		world: w, linkIDs: map[string]unit.LinkID{}, committed: map[unit.LinkID]bool{},
+		world: w, linkIDs: map[string]unit.LinkID{}, committed: map[unit.LinkID]bool{}, foreseenAt: map[plan.Crossing]unit.Time{},
 		dormant: map[*world.Machine]*process{}, excuses: map[*world.Machine]*excuse{}, insisting: map[*world.Machine]insistence{},
 	}
 	c.adopt(p)

@@ -12,7 +12,7 @@ import (
 
 // checkGaveWay fails if the first of several classes is told that room is kept for another, or is refused a renewal for want of
 // room on a link that it lies on. Without several classes, room is kept for nobody. Only a planned outage
-// that the link will lack room for is an exception, and not for a renewal of that class.
+// that the link will lack room for is an exception, and not for a renewal of that class. It is also the only reason to keep a link that a request would not take now.
 func (c *Checker) checkGaveWay(o *op, a *call.Answer) {
 	k, class := o.about.claim, o.Class
 	switch {
@@ -28,9 +28,12 @@ func (c *Checker) checkGaveWay(o *op, a *call.Answer) {
 	first := always(func(p *plan.Plan) bool { return len(p.Classes) > 1 && p.Classes[0].Name == class })
 	single := always(func(p *plan.Plan) bool { return len(p.Classes) <= 1 })
 	avoids := func(route []unit.LinkID) bool { return !slices.Contains(route, c.linkIDs[a.Link]) }
+	elsewhere := !slices.ContainsFunc(o.choices, func(ch choice) bool { return ch.mayLieOn(c.linkIDs[a.Link]) })
 	switch {
-	case a.Reason == call.Kept && (first && o.Op == call.Extend || (first || single) && !c.owedAhead(o, a.Link)):
+	case a.Reason == call.Kept && (first && o.Op == call.Extend || (first || single) && !c.owedAhead(o, class, a.Link)):
 		c.Fail(WrongWay, "n%d keeps %s from %s, though no class is more important", o.edge.id, a.Link, o.about.id)
+	case a.Reason == call.Kept && o.Op == call.Reserve && elsewhere && !c.owedAhead(o, class, a.Link):
+		c.Fail(WrongWay, "n%d keeps %s from %s, though it is not on its path now, and has room later", o.edge.id, a.Link, o.about.id)
 	case o.Op != call.Extend || a.Reason != call.LinkFull || !first:
 	case !avoids(k.route) && !slices.ContainsFunc(o.edge.everyRoute(k.path), avoids):
 		c.Fail(WrongWay, "%s on n%d is of the first class, and gives way on %s", o.about.id, o.edge.id, a.Link)

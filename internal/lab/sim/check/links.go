@@ -130,6 +130,7 @@ func (c *Checker) followPlan(node unit.NodeID, p *plan.Plan) {
 
 func (c *Checker) adopt(p *plan.Plan) {
 	c.plan = p
+	c.noteForecasts(p)
 	for i, pl := range p.Links {
 		if i == len(c.links) {
 			c.links = append(c.links, &link{id: unit.LinkID(i)})
