@@ -142,7 +142,7 @@ func SettleDetours(old *plan.Plan, books Books) *plan.Plan {
 		slices.SortStableFunc(next.Detours, func(a, b plan.Detour) int { return cmp.Compare(a.Node, b.Node) })
 	})
 	samePath := func(a, b plan.FormerPath) bool {
-		return a.Bound == b.Bound && a.Kbps == b.Kbps && slices.Equal(a.To, b.To)
+		return a.Bound == b.Bound && a.Kbps == b.Kbps && a.Missed == b.Missed && slices.Equal(a.To, b.To)
 	}
 	if slices.EqualFunc(next.Detours, old.Detours, func(a, b plan.Detour) bool { return a.Node == b.Node && slices.EqualFunc(a.Paths, b.Paths, samePath) }) {
 		return old

@@ -53,22 +53,27 @@ func (b Books) withProtections(p *plan.Plan, since plan.Rank, detours []plan.Det
 	}
 	for node := range unit.NodeID(len(p.Nodes)) {
 		down := func(l unit.LinkID) bool { return links[l] != nil && links[l].Down }
-		believedDown := func(l unit.LinkID) bool {
-			return links[l] != nil && links[l].Down != slices.Contains(links[l].Unheard, node)
-		}
+		unheard := func(l unit.LinkID) bool { return links[l] != nil && slices.Contains(links[l].Unheard, node) }
 		for _, path := range p.Nodes[node].Paths {
 			if !isProtected(path) {
 				continue
 			}
 			d, had := protectionDetour(p, node, path)
-			was, is := path.Current(believedDown), path.Current(down)
-			switch unread := slices.ContainsFunc(slices.Concat(path.Links, path.Protect), func(l unit.LinkID) bool { return links[l] == nil }); {
+			is, both := path.Current(down), slices.Concat(path.Links, path.Protect)
+			was := mayBeOn(path, is, down, unheard)
+			var missed unit.Time
+			for _, l := range both {
+				if unheard(l) {
+					missed = max(missed, links[l].DeclaredAt)
+				}
+			}
+			switch unread := slices.ContainsFunc(both, func(l unit.LinkID) bool { return links[l] == nil }); {
 			case had && unread:
 			case slices.Equal(was, is) || slices.ContainsFunc(is, down):
 				continue
-			case !had || !slices.Equal(d.Paths[0].Links, was):
+			case !had || !slices.Equal(d.Paths[0].Links, was) || d.Paths[0].Missed != missed: // The edge may have had the earlier copy's plan.
 				d = plan.Detour{Node: node, Since: since, Paths: []plan.FormerPath{unknownCharge(p, path.Name, was)}}
-				d.Paths[0].To = is
+				d.Paths[0].To, d.Paths[0].Missed = is, missed
 			}
 			if d.Paths = []plan.FormerPath{charges.rebound(node, d.Paths[0])}; d.Paths[0].Kbps > 0 {
 				detours = joinDetour(detours, d)
@@ -76,6 +81,18 @@ func (b Books) withProtections(p *plan.Plan, since plan.Rank, detours []plan.Det
 		}
 	}
 	return detours
+}
+
+// mayBeOn returns the path's other route if an edge may have its books there, and otherwise the present one.
+// An edge that has missed a link's latest state may have missed earlier ones too, so it may go by either state.
+func mayBeOn(path plan.Path, is []unit.LinkID, down, unheard func(unit.LinkID) bool) []unit.LinkID {
+	protected := !slices.Equal(is, path.Links)
+	return path.Current(func(l unit.LinkID) bool {
+		if unheard(l) {
+			return slices.Contains(path.Protect, l) == protected
+		}
+		return down(l)
+	})
 }
 
 // protectionDetour returns the detour that a protected path has in a plan, without the edge's other paths.

@@ -25,6 +25,8 @@ type FormerPath struct {
 	Bound unit.LinkID   `pb:"3" since:"8"`
 	Kbps  unit.Kbps     `pb:"4" since:"8"`
 	To    []unit.LinkID `pb:"5" since:"8"` // If a link's state has moved it, its traffic takes these, and otherwise the path's own.
+
+	Missed unit.Time `pb:"6" since:"8"` // The latest of those states that its edge has not heard of was declared then.
 }
 
 // ByProtection reports whether links' states have moved the paths, and not a plan.

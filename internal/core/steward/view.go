@@ -29,6 +29,9 @@ func (s *Steward) View(holders bool) view.Steward {
 		if s.leader != nil {
 			v.Links[i].Detoured, v.Links[i].Unheard = s.leader.detours.on(k), s.leader.unheard(l.State(k.ID))
 		}
+		if len(v.Links[i].Unheard) > 0 {
+			v.Links[i].DeclaredAt = l.State(k.ID).At
+		}
 		links[k.ID] = &v.Links[i]
 	}
 	v.Forfeits = l.Forfeits()

@@ -124,8 +124,9 @@ type Link struct {
 	Detoured unit.Kbps `pb:"60" since:"8"`
 	Detours  []Holder  `pb:"61" since:"8"` // They add up to that, and are listed along with the Holders.
 
-	// Unheard are the edges that have not told a leader of the link's latest state, and may have booked under the one before.
-	Unheard []unit.NodeID `pb:"62" since:"8"`
+	// Unheard are the edges that have not told a leader of the link's latest state, and may have booked under any earlier one.
+	Unheard    []unit.NodeID `pb:"62" since:"8"`
+	DeclaredAt unit.Time     `pb:"63" since:"8"` // It is that state's, if there are any such edges.
 }
 
 // Holder is an edge's quota on a link, or a fence.

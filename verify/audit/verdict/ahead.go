@@ -32,23 +32,29 @@ func (j *judge) checkForecasts() {
 		}
 		holds := j.outlasting(f)
 		j.forecasts = append(j.forecasts, forecast{f, sum(holds, whenHeld)})
-		live, capacity := sum(ordinaryOnes(holds), whenLive), j.Network.Limit(f.Link, history.Ordinary)
-		j.figure("%v: at most %.1f%% of its room was promised beforehand", f, 100*float64(live.peak(span{0, f.Start}).kbps)/float64(capacity))
-		for i := range j.Ops {
-			op := &j.Ops[i]
-			isNew := op.First && op.Outcome == history.Live && op.Got.Group == "" && op.Got.Class != history.Urgent && op.Got.Expires > f.Began+j.Skew
-			if !isNew || op.Done > f.Start || op.Sent < f.Announced+time.Second || !slices.Contains(f.Plan.Route(op.Edge, op.Got.Path), f.Link) || j.disturbed(op) {
-				continue
-			}
-			if promised := live.peak(span{op.Sent, op.Sent}).kbps; promised*100 > capacity*(100+overshoot) {
-				j.violate(WrongWay, "%v: %d kbps were promised past it, where %d fit, and yet: %v", f, promised, capacity, op)
-				break
-			}
-		}
+		ordinary, limit := sum(ordinaryOnes(holds), whenLive), j.Network.Limit(f.Link, history.Ordinary)
+		j.figure("%v: at most %.1f%% of its room was promised beforehand", f, 100*float64(ordinary.peak(span{0, f.Start}).kbps)/float64(limit))
+		j.checkAdmitsAhead(f, ordinary, limit, func(class string) bool { return class != history.Urgent })
+		j.checkAdmitsAhead(f, sum(holds, whenLive), j.Network.Links[f.Link].Capacity, func(string) bool { return true })
 	}
 	for _, k := range j.keptAhead {
 		if !j.owes(k) {
 			j.violate(Refused, "%s %s was refused for a planned outage that has room for it: %v", k.op.Edge, k.op.ID, k.op)
+		}
+	}
+}
+
+// checkAdmitsAhead holds the new reservations of some classes to the room that they will have.
+func (j *judge) checkAdmitsAhead(f history.Fault, live level, room history.Kbps, binds func(class string) bool) {
+	for i := range j.Ops {
+		op := &j.Ops[i]
+		isNew := op.First && op.Outcome == history.Live && op.Got.Group == "" && binds(op.Got.Class) && op.Got.Expires > f.Began+j.Skew
+		if !isNew || op.Done > f.Start || op.Sent < f.Announced+time.Second || !slices.Contains(f.Plan.Route(op.Edge, op.Got.Path), f.Link) || j.disturbed(op) {
+			continue
+		}
+		if promised := live.peak(span{op.Sent, op.Sent}).kbps; promised*100 > room*(100+overshoot) {
+			j.violate(WrongWay, "%v: %d kbps were promised past it, where %d fit, and yet: %v", f, promised, room, op)
+			return
 		}
 	}
 }
@@ -119,7 +125,8 @@ func (j *judge) owes(k keptAhead) bool {
 		op := k.op
 		pending := f.Announced < op.Done && op.Sent < f.Began+lingers && slices.Contains(f.Plan.Route(op.Edge, k.path), f.Link)
 		promised := f.held.peak(span{op.Sent - time.Second, op.Done}).kbps + k.kbps
-		return pending && k.until+j.Skew > f.Began && promised*100 >= j.Network.Limit(f.Link, k.class)*95
+		named := op.Outcome != history.Rejected || op.Link == f.Link
+		return pending && named && k.until+j.Skew > f.Began && promised*100 >= j.Network.Limit(f.Link, k.class)*95
 	})
 }
 
