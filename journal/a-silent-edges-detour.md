@@ -98,6 +98,22 @@ What others book in that time stays, as on any link that a detour overfills. An 
 
 One chaos seed in seven now settles such copies. Seven of its first 150 failed, all because the simulator founded a cluster at feature version 7 with the new field set.
 
+## What a model of protect lists found
+
+A second model tester found two ways to overbook the protection. Each has a story, and `protect.pml` breaks without either fix.
+
+| Case | Before | Now |
+| --- | --- | --- |
+| A dead edge's path has two links. Both are cut and one is repaired, or one has flapped before the other is cut. | The edge was taken to go by the opposite of each state that it had missed. So it seemed to be on the protection already, and another edge booked 940 Mbps where under 500 were left. | It may go by either state. If any choice puts it on the other route, its charge there is copied. |
+| An edge misses a cut, comes back, and dies before the next cut. The Arbiter has no leader meanwhile. | The first copy stood, and the edge had its plan, so nothing was withheld. | A copy names the latest declaration that its edge has missed, and a later one dates it anew. |
+
+Dating a copy anew whenever its edge has the plan would need no new field. But an edge that hears all except one steward would then cost a plan every 5 s.
+
+One case stays. An `apply`'s copy is kept on the path's own links, and a protection's copy is made from the path's present routes. So if an `apply` and a link's state both have a part in a silent edge's route, neither copy covers it. A fix would give every copy a destination that follows the links' states.
+
+On real processes, seven declarations and a restart of every node made no plan while all edges were alive. A dead edge made one, and no more in the next 16 s.
+With an inventory, 30 applies of new paths in a row all passed, the slowest in 1.1 s. The cluster added six plans of its own, to settle the copies. An `apply` that changed no path was followed by none.
+
 ## What it does not cover
 
 The room is given up once the edge has heard, even if it then strands the reservations. Keeping it would stop those very reservations from moving. An edge that is being retired has no paths, and so no copy.

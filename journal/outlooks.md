@@ -34,6 +34,10 @@ We also looked for a way to use the turns after a break, and the relief of a cro
 An edge tells of a change once it exceeds its part of half the distance to the capacity, and the steward once the sum has moved by a quarter of that. So an empty link costs almost no messages, and a nearly full one is exact.
 A fall counts only from a two-hundredth of the capacity, or every release on a full link would cost a message to each edge. Both sides wait 0.2 ms for each edge between two pieces of news.
 
+That was good enough only for small requests, as a model tester found. With 200 Mbps released of a way round of 1 Gbps, the steward never told the others, and 900 Mbps were refused for as long as nothing else changed. With 150 Mbps booked, another edge admitted 950.
+Now a hundredth of the capacity is always told, and an edge tells within a second what could add up to that among all sharers. In the two runs [below](#what-it-refuses), reports and statements rose from 2,031 to 7,124, and from 10,082 to 13,935.
+A story then put films through lost messages, crashes, cuts, a refounding and outages that were called off or overlapped. After each, the room was right to within 5% in 80 seeds.
+
 ### Renewals
 
 17c7af15 refused every class but the first alike. Then television that had booked the way round first could end a call that an unplanned cut would have kept. So the sums are by class, and a renewal need only fit beside its own class and those before it.
@@ -47,6 +51,16 @@ A lesser class now waits for its turn, and its edge has by then said that it fol
 At first every lesser class waited 0.4 s for an edge that did not answer. A move that waits claims its edge's slack, so new requests on those links are refused meanwhile, even if they are empty. The audit's night showed that as its reroute beside a cut-off edge: 189 and 285 false rejects, where the build before had 13.
 With an inventory, that edge's whole quota is withheld already. So an outlook also says how much the waiting moves need, and if all of that fits beside the detours, nobody waits for an edge that lacks the plan. In a story, the last of three classes then moves after 63 ms.
 On a link that lacks room the wait stays, and so do those refusals. The night's way round is such a link.
+
+A model tester ran that night three times on each build. In that step the judge still counts more false rejects, but callers are refused no more often.
+
+| In the 3.8 s around that reroute | Before | Now |
+| --- | --- | --- |
+| False rejects | 57, 9, 2 | 248, 65, 75 |
+| All rejects on the path | 560, 673, 613 | 558, 605, 645 |
+
+The link is asked for more than it has either way, and the judge calls a reject false while what it sees there is under 95%. So we kept the wait.
+In four seeds of the simulator's `primetime`, false rejects fell from 145–155 to 44–74, though other changes lie between those builds too. Those of `outages` stayed within 3%.
 
 ## What it refuses
 
@@ -72,7 +86,8 @@ The audit's night ran on real processes, once for each build, on four cores of a
 
 Two of the first 150 seeds with outages failed, both by a forecast that never ended. In one, chaos took the inventory away by hand within the three seconds, which no command does. In the other it had added an edge that the inventory lacked, and the lingering forecast was appended to that edge's paths for good.
 A later seed had a request in the very step that brought a new plan, which was refused by the forecasts of the one before. Such a request is now not weighed.
-The checker allows the first class a `KEPT` only if all that may outlast the time could fill 95% of the link, and never for a renewal. That sum includes what has been released, so it is loose. The stories and the audit hold the refusals to the true sums.
+The checker allows a `KEPT` for the first class, or for a link that a request would not take now, only if it does not fit beside what may lie on that link at the time. It never allows one for a renewal of that class.
+Its first sum had every reservation of every edge, on any path and released or not. It now counts only the paths that will cross the link, and each group once. Of what has been released, it counts only other edges' since the forecast was made, which may not have been heard of. The stories and the audit hold the refusals to the true sums.
 Chaos runs the turns among its other faults, but only the stories judge their order.
 
 `turns.pml` was written after the code, and found nothing.

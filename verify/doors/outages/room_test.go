@@ -43,19 +43,23 @@ func TestADeadEdgesTrafficIsCountedWithoutAnInventory(t *testing.T) {
 	t.Parallel()
 	plain := strings.ReplaceAll(protected, "{links: [main], protect: [spare]}", "[main]")
 	moved := strings.Replace(plain, "[main]", "[spare]", 1)
+	longer := strings.NewReplacer("links: [main]", "links: [main, ring]", "{id: spare,", "{id: ring, capacity: 4Gbps}, {id: spare,").Replace(protected)
 	for name, story := range map[string]struct {
 		topology string
-		change   []string
+		changes  [][]string
 	}{
-		"protect": {protected, []string{"link-down", "main"}},
-		"apply":   {plain, []string{"apply", "--yes", rig.WriteFile(t, "moved.yaml", moved)}},
+		"protect":                      {protected, [][]string{{"link-down", "main"}}},
+		"one of two links is repaired": {longer, [][]string{{"link-down", "main", "ring"}, {"link-up", "ring"}}},
+		"apply":                        {plain, [][]string{{"apply", "--yes", rig.WriteFile(t, "moved.yaml", moved)}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := cluster{rig.StartCluster(t, story.topology), t}
 			c.prints("main", reserve("film", "e1", "600Mbps", "10m")...)
 			c.Do(workload.Kill, "e1")
-			c.Headroom(story.change...)
+			for _, change := range story.changes {
+				c.Headroom(change...)
+			}
 			c.prints("have not heard of a reroute: e1", "status")
 			c.refuses("spare", reserve("large", "w1", "500Mbps", "10m")...)
 			c.Do(workload.Restart, "e1")

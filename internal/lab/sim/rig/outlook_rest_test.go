@@ -146,3 +146,18 @@ func TestTheRoomAheadIsExactAgainAfterEachFault(t *testing.T) {
 		}
 	})
 }
+
+func TestTheRoomAheadOfADeadEdgeReturnsWithItsQuota(t *testing.T) {
+	scriptOn(t, threeClasses, 1, func(s *stage) {
+		s.planEast()
+		s.expectKept(false, east1, s.vod("tv", 600, pastStart))
+		s.Machines[east1].PowerOff()
+		s.Run(25 * time.Second)
+		s.expectKept(true, east2, s.vod("tv", 600, pastStart))
+		ended := false
+		s.Forfeit(east1, func() { ended = true })
+		s.within(10*time.Second, "its quota is taken", func() bool { return ended })
+		s.Run(1100 * time.Millisecond)
+		s.expectKept(false, east2, s.vod("tv", 600, pastStart))
+	})
+}

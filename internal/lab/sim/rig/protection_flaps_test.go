@@ -7,6 +7,7 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/check"
 )
 
 // protectedHubs gives the east's paths a second link that their protection avoids.
@@ -76,5 +77,27 @@ func TestAProtectListKeepsRoomWhateverElseASilentEdgeHasMissed(t *testing.T) {
 			s.settleDetours()
 			s.expectRoom(liveWest, left, "after the second cut")
 		})
+	})
+}
+
+// The apply's copy is kept on the path's own links, and the link-down finds the edge charged nothing on those.
+func TestKnownIssueAnApplyAndALinkDownTogetherMoveASilentEdgeUncounted(t *testing.T) {
+	knownBreach(t, protectedHubs, check.Overbooked, func(s *stage, applied bool) {
+		s.obtain(time.Second, "a film", silentEast, s.request("vod", silentUse, 2*time.Minute))
+		s.Machines[silentEast].Kill()
+		cut := "EAST/east"
+		if applied {
+			cut = "new"
+			s.enact(s.Applied(s.edited(func(net *topology.Topology) {
+				net.Links = append(net.Links, topology.Link{ID: cut, Capacity: unit.Gbps})
+				for i := range net.Edges[silentEast].Paths {
+					net.Edges[silentEast].Paths[i].Links = []unit.LinkID{unit.LinkID(len(net.Links) - 1)}
+				}
+			})))
+			s.Run(time.Second)
+		}
+		s.declare(cut, true)
+		s.settleDetours()
+		s.promise(s.roomAt(liveWest) <= unit.Gbps-silentUse, check.Overbooked, "the west books the room that the film takes")
 	})
 }
