@@ -36,6 +36,7 @@ An entry that is **superseded** describes a design that is gone. One that is **p
 ### Recovery
 
 - [A standby](standby.md)
+- [Checking the standby](checking-the-standby.md)
 - [Going on alone](going-on-alone.md)
 - [Models for deciding alone](models-for-deciding-alone.md)
 - [A short horizon](a-short-horizon.md)

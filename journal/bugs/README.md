@@ -457,6 +457,7 @@ A story is listed once, under the subject of its title.
 - [A deadline that a fast leader had set was not renewed](a-fast-leaders-deadline-was-not-renewed.md)
 - [A neighbour's slow reply passed for time gained](a-neighbours-slow-reply-passed-for-time-gained.md)
 - [A peer that had just been ahead could not show a freeze](a-peer-that-was-ahead-hid-a-freeze.md)
+- [A process that took a second log freed room early](a-second-log-freed-room-early.md)
 - [A reboot with a wrong clock barred reads and releases](reboot-with-a-wrong-clock.md)
 - [A slewed clock ended renewed sessions](slewed-clock-ends-renewed-sessions.md)
 - [A slewed clock kept Done open past the expiry](slewed-clock-keeps-done-open-past-the-expiry.md)
