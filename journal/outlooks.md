@@ -42,6 +42,10 @@ A story then put films through lost messages, crashes, cuts, a refounding and ou
 
 17c7af15 refused every class but the first alike. Then television that had booked the way round first could end a call that an unplanned cut would have kept. So the sums are by class, and a renewal need only fit beside its own class and those before it.
 
+### What will be stranded is counted too
+
+Each link's sum stands alone. If 720 Mbps were booked before the outage was planned, and one link of the way round has 100 Mbps, the next link still keeps room for all 720. Which of them will move depends on every edge and on another steward's link, so no edge can leave the rest out. Nothing is booked that way once the forecast is there, except the first class's renewals.
+
 ### The three seconds after
 
 A lesser class now waits for its turn, and its edge has by then said that it follows the plan, which ends its detour. New requests could take its room meanwhile. So a forecast stays for 3 s past its time. After an unplanned cut nothing covers that wait, which a dead edge makes 0.4 s.

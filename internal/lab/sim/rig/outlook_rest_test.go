@@ -161,3 +161,22 @@ func TestTheRoomAheadOfADeadEdgeReturnsWithItsQuota(t *testing.T) {
 		s.expectKept(false, east2, s.vod("tv", 600, pastStart))
 	})
 }
+
+// Only 100 Mbps of the east's films can get as far as the way round.
+func TestKnownIssueRoomIsKeptAheadForWhatANarrowerLinkWillStrand(t *testing.T) {
+	net := func() *topology.Topology {
+		return hubsWith("[east, west], capacity: 10Gbps", "[east, west], capacity: 100Mbps")
+	}
+	knownBreach(t, net, refused, func(s *stage, bookedBefore bool) {
+		if !bookedBefore {
+			s.planEast()
+		}
+		for range 8 {
+			s.ask(east1, s.vod("tv", 90, pastStart))
+		}
+		if bookedBefore {
+			s.planEast()
+		}
+		s.promise(s.ask(west1, s.vod("tv", 400, pastStart)).Outcome == call.OK, refused, "the west is refused room that will stay idle")
+	})
+}
