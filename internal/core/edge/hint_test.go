@@ -323,3 +323,23 @@ func TestAnotherEdgesHintDoesNotRecallWhatIsLentForRestoredUse(t *testing.T) {
 		t.Errorf("%d of %d sessions renew at their first try", len(renewed), len(held))
 	}
 }
+
+func TestHintsForOneStreamFetchItOnce(t *testing.T) {
+	const rate = 2000 * mbps
+	c := newCluster(t, network{main: "10Gbps"})
+	var viewers []call.Request
+	for range 4 {
+		viewers = append(viewers, c.reserve("bare", rate, inGroup("final")))
+	}
+	c.hint(viewers...)
+	c.hint(c.reserve("alt", 1, withID(viewers[0].ID))) // The first has changed its mind.
+	c.Run(notice)
+	if s := c.share(0, mainLink); s.Quota >= 2*rate {
+		t.Errorf("the share is %+v", s)
+	}
+	c.atOnce(0, viewers[1])
+	c.Run(500 * tick)
+	if s := c.share(0, mainLink); s.Quota >= 2*rate {
+		t.Errorf("once the stream flows, the share is %+v", s)
+	}
+}

@@ -1,6 +1,7 @@
 package edge_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -38,5 +39,32 @@ func TestTheTopologysWaitIsNotForAPathThatIsPastThePromisedFill(t *testing.T) {
 				t.Errorf("the answer is %+v; want %+v", a, want)
 			}
 		})
+	}
+}
+
+// The edge has just heard that main is past the promised fill, and then a twentieth of it is released.
+func TestTheTopologysWaitIsForAPathThatHasJustEmptied(t *testing.T) {
+	for _, filled := range []unit.Kbps{96_000 * mbps, 99_000 * mbps} {
+		for holder, name := range []string{"at this edge", "at another"} {
+			for _, later := range []time.Duration{time.Duration(holder) * 50 * tick, 500 * tick} { // Another's release is news after a refill.
+				t.Run(fmt.Sprint(filled, " ", name, " ", later), func(t *testing.T) {
+					c := newCluster(t, network{main: "100Gbps"})
+					at := unit.NodeID(min(holder, 1))
+					var held []call.Reservation
+					for range filled / (250 * mbps) {
+						held = append(held, c.must(at, c.reserve("bare", 250*mbps)))
+					}
+					c.Run(30 * time.Second)
+					c.release(0, c.must(0, c.reserve("bare", 100*mbps)))
+					c.ask(0, c.reserve("bare", 20_000*mbps))
+					c.Run(100 * tick)
+					c.release(at, held[:20]...)
+					c.Run(later)
+					if a := c.ask(0, c.reserve("tv", 600*mbps, byTopology)); a.Outcome != call.OK {
+						t.Errorf("the answer is %+v", a)
+					}
+				})
+			}
+		}
 	}
 }

@@ -124,8 +124,8 @@ func (e *Estimator) PastPromise(used unit.Kbps) bool {
 // A quiet edge has seen few sizes, so it takes that of the request in hand too.
 func (e *Estimator) SurelyPast(now unit.Mono, used, rate unit.Kbps) bool {
 	a := &e.advice
-	if a.Full { // The steward will say when that ends.
-		return true
+	if a.Full { // The steward will say when that ends, unless this edge has ended it. A link that stands still is not past it.
+		return a.Promised < 0 && e.PastPromise(used)
 	}
 	freed := float64(a.Turnover) * (now.Sub(e.advisedAt) + e.refillTime()).Seconds()
 	swing := math.Sqrt(2 * freed * float64(max(e.told.Sizes.Large, rate)))
@@ -338,7 +338,7 @@ func (e *Estimator) Signal(now unit.Mono, used unit.Kbps) Signal {
 		Want:      e.want,
 		WantLeast: e.wantLeast,
 		OffPath:   now < e.OffPathUntil,
-		Hints:     e.hints.tell(),
+		Hints:     e.hints.tell(e.leastHeeded()),
 		Lowest:    e.lowest,
 	}
 	e.lowest = Lowest{}

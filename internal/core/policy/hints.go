@@ -106,13 +106,22 @@ func (h *Hint) End() {
 	}
 }
 
-// tell lists the classes that have hints, the best first. The receiver may be nil.
-func (h *hints) tell() []Hinted {
+// leastHeeded is the lowest class of hints that counts. A link with little to spare has nothing for unlikely ones, and asking
+// on their behalf would only cost messages, and keep slack that the edge should hand back.
+func (e *Estimator) leastHeeded() HintClass {
+	if e.advice.Scarce {
+		return unlikely + 1
+	}
+	return unlikely
+}
+
+// tell lists the classes that have hints, from the best down to the least. The receiver may be nil.
+func (h *hints) tell(least HintClass) []Hinted {
 	if h == nil {
 		return nil
 	}
 	h.told, h.regraded, h.pleads = nil, false, false
-	for c := hintClasses - 1; c > 0; c-- {
+	for c := HintClass(hintClasses - 1); c >= least; c-- {
 		if h.byClass[c].Count > 0 {
 			h.told = append(h.told, h.byClass[c])
 		}
@@ -125,7 +134,7 @@ func (e *Estimator) hinted() (served, told unit.Kbps) {
 	if e.hints == nil || e.advice.Rationed {
 		return 0, 0
 	}
-	for _, h := range e.hints.byClass[1:] {
+	for _, h := range e.hints.byClass[e.leastHeeded():] {
 		served += e.advice.Hints.serves(h)
 	}
 	for _, h := range e.hints.told {

@@ -50,6 +50,9 @@ func (p *Punctuality) Outlook(age, fetch time.Duration) (perSecond float64, unti
 	for next < min(2*from+2+ahead, hintAges) && !differs(p.hazard(next, ahead), perSecond, hintClassRatio) {
 		next++
 	}
+	if perSecond < likelyHint { // However many of these there are for one stream, it is no likelier.
+		perSecond = 0
+	}
 	return perSecond, time.Duration(next) * hintStep
 }
 

@@ -150,7 +150,8 @@ func (a *Allocator) poll(now unit.Mono) {
 // push raises bands that were set when the link was tighter, and says so when it is no longer full.
 func (a *Allocator) push() {
 	l := &a.link
-	eased := func(s *edgeState) bool { return s.told.Full && !l.full }
+	emptied := l.freeShare() > farFromPromise // An edge that took it to be past the promised fill would skip the topology's wait.
+	eased := func(s *edgeState) bool { return s.told.Full && !l.full || s.told.Promised < 0 && emptied }
 	a.takers = a.takers[:0]
 	for _, s := range a.edges {
 		if s.live && !s.ordered && (eased(s) || !s.recalled && l.pool > l.reserve/2 && a.outgrown(s)) {
@@ -160,7 +161,7 @@ func (a *Allocator) push() {
 	slices.SortStableFunc(a.takers, neediestFirst)
 	for _, s := range a.takers {
 		lack := max(a.advise(s).Keep-s.spare(), 0)
-		if grant := min(lack, max(l.pool-l.reserve/2, 0)); eased(s) && l.freeShare() > passed {
+		if grant := min(lack, max(l.pool-l.reserve/2, 0)); eased(s) && s.told.Full && l.freeShare() > passed {
 			a.tell(s, grant, Quiet) // it is rejecting falsely until it hears
 		} else if grant >= lack/2 || eased(s) {
 			a.volunteer(s, grant, Quiet)

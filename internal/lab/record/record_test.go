@@ -69,6 +69,7 @@ func TestEarlierVersionsStillOpen(t *testing.T) {
 	for version, reads := range map[string]func(*Record) int{
 		"1": func(r *Record) int { return len(r.Requests) },
 		"2": func(*Record) int { return 201 },
+		"3": func(*Record) int { return 50 },
 	} {
 		file, err := os.ReadFile("testdata/version" + version + ".record")
 		if err != nil || !bytes.HasPrefix(file, []byte(magic+version+"\n")) {

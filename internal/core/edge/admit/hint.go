@@ -34,6 +34,7 @@ const (
 type hints struct {
 	byKey   map[book.Key]*hint
 	list    []*hint
+	streams map[stream]*fetch
 	callers map[hinterID]*hinter
 	seats   fair.Seats
 	limited map[tenantShare]unit.Kbps // It sums the hints of tenants that have an edge_limit.
@@ -62,7 +63,7 @@ type tenantShare struct {
 }
 
 type hint struct {
-	parts   quota.Hint
+	fetch   *fetch
 	key     book.Key
 	index   int // in hints.list
 	by      *hinter
@@ -70,6 +71,7 @@ type hint struct {
 	rate    unit.Kbps
 	limited []*quota.Share // It counts in hints.limited on these.
 
+	perSecond    float64 // It stands for so many requests.
 	given, dueAt unit.Mono
 	counted      time.Duration // Its caller's table has this much of its age.
 }
@@ -106,6 +108,7 @@ func (hs *hints) callerOf(r *call.Request, now unit.Mono) *hinter {
 	if by == nil {
 		if hs.callers == nil {
 			hs.byKey, hs.callers, hs.limited = map[book.Key]*hint{}, map[hinterID]*hinter{}, map[tenantShare]unit.Kbps{}
+			hs.streams = map[stream]*fetch{}
 		}
 		maps.DeleteFunc(hs.callers, func(_ hinterID, other *hinter) bool { return other.standing == 0 && now.Sub(other.last) > hinterMemory })
 		by = &hinter{hinterID: hinterID{unit.Tenant(strings.Clone(string(r.Tenant))), strings.Clone(r.Caller)}}
@@ -145,8 +148,7 @@ func (d *Desk) edgeLimit(t unit.Tenant) unit.Kbps {
 
 func (d *Desk) addHint(k book.Key, by *hinter, c *choice, was *charge.Holding) {
 	hs := &d.hints
-	c.listNeeds(was)
-	h := &hint{parts: quota.HintFor(&c.Weighing), key: k, index: len(hs.list), by: by, route: c.Route, rate: c.Rate, given: d.Clock.Mono()}
+	h := &hint{fetch: hs.fetchFor(c, was), key: k, index: len(hs.list), by: by, route: c.Route, rate: c.Rate, given: d.Clock.Mono()}
 	if d.edgeLimit(by.tenant) > 0 {
 		h.limited = append(h.limited, c.Route.Shares...)
 	}
@@ -180,8 +182,9 @@ func (h *hint) age(now unit.Mono) time.Duration {
 
 // regrade tells a hint's links how likely its request is by now.
 func (d *Desk) regrade(h *hint, now unit.Mono) {
-	perSecond, until := h.by.Outlook(h.age(now), h.parts.FetchTime())
-	d.Quota.ExpectHint(h.parts, perSecond)
+	perSecond, until := h.by.Outlook(h.age(now), h.fetch.parts.FetchTime())
+	h.fetch.perSecond, h.perSecond = h.fetch.perSecond-h.perSecond+perSecond, perSecond
+	d.Quota.ExpectHint(h.fetch.parts, h.fetch.perSecond)
 	h.dueAt = h.given.Add(until)
 	d.hints.dueAt = min(d.hints.dueAt, h.dueAt)
 }
@@ -202,12 +205,12 @@ func (d *Desk) endHint(k book.Key, choices []choice) {
 	hs.unlooked = min(hs.unlooked, len(hs.list))
 	delete(hs.byKey, k)
 	hs.add(h, -1)
-	d.Quota.EndHint(h.parts)
 
 	came := false
 	for i := range choices {
 		came = came || choices[i].Route == h.route && 2*choices[i].Rate >= h.rate
 	}
+	d.leaveFetch(h, came)
 	h.by.Ended(h.age(d.Clock.Mono()), came)
 	if came {
 		hs.count.Followed++

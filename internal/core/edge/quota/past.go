@@ -11,5 +11,8 @@ import (
 // Rejecting it then breaks no promise, whichever link lacks the quota.
 func SurelyPast(now unit.Mono, needs []Need) bool {
 	lacks := slices.ContainsFunc(needs, func(n Need) bool { return n.Verdict == policy.Short })
-	return lacks && slices.ContainsFunc(needs, func(n Need) bool { return n.More > 0 && n.Share.gauge.SurelyPast(now, n.Share.taken(), n.More) })
+	return lacks && slices.ContainsFunc(needs, func(n Need) bool {
+		s := n.Share // A steward that is silent could not say that its link has emptied.
+		return n.More > 0 && !s.account.end.Silent(now) && s.gauge.SurelyPast(now, s.taken(), n.More)
+	})
 }
