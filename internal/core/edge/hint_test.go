@@ -291,8 +291,10 @@ func TestHintsTakeNoRoomFromWhatABreakHasRestored(t *testing.T) {
 		for _, r := range held {
 			if hinting {
 				c.hint(c.reserve("tv", sessionRate, withID(r.ID)), c.reserve("tv", sessionRate))
-				c.send(1, hintFor(c.reserve("tv", sessionRate)))
 			}
+		}
+		if hinting { // It would fit, but for what is lent.
+			c.send(1, hintFor(c.reserve("tv", c.share(0, mainLink).Quota/2)))
 		}
 		c.Run(notice)
 		for _, r := range held {
@@ -342,4 +344,12 @@ func TestHintsForOneStreamFetchItOnce(t *testing.T) {
 	if s := c.share(0, mainLink); s.Quota >= 2*rate {
 		t.Errorf("once the stream flows, the share is %+v", s)
 	}
+}
+
+func TestAHintForARouteThatIsDownIsIgnored(t *testing.T) {
+	c := newCluster(t, network{})
+	c.setDown(mainLink, true)
+	c.Run(time.Second)
+	c.hint(c.reserve("bare", mbps), c.reserve("tv", mbps)) // The second has a protection.
+	c.countsHints(view.Hints{Standing: 1, Ignored: 1})
 }
