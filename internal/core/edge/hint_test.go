@@ -9,6 +9,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
 )
 
 const notice = 30 * tick
@@ -288,6 +289,16 @@ func TestHintsTakeNoRoomFromWhatABreakHasRestored(t *testing.T) {
 		c := newCluster(t, network{})
 		held := c.openSessions("tv", 60)
 		c.doubt()
+		c.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool {
+			if r, ok := m.(*wire.Report); ok && from == 0 {
+				for _, line := range r.Lines {
+					if len(line.Signal.Hints) > 0 {
+						t.Errorf("the edge lacks quota for what it has restored, and yet asks for %+v", line.Signal.Hints)
+					}
+				}
+			}
+			return false
+		}
 		for _, r := range held {
 			if hinting {
 				c.hint(c.reserve("tv", sessionRate, withID(r.ID)), c.reserve("tv", sessionRate))
