@@ -1,33 +1,40 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	v1 "headroom/api/headroomv1"
 	"headroom/client"
 	"headroom/verify/doors/rig"
 )
 
-// Each try asks for more than the edge keeps in hand. One may fail on a machine so busy that the notice is too short or too long.
+// It asks for more than the edge keeps in hand. No Reserve of that size comes before the quota has, since a rejection would fetch it too.
 func TestAHintedReserveIsAdmittedAtItsFirstTry(t *testing.T) {
 	t.Parallel()
-	g := rig.StartCluster(t, network).StartGateway()
-	patient := rig.Connect(t, g.URL, client.Options{Subscriber: homeAt(1), Patience: rig.Hung})
-	_, err := patient.Reserve(t.Context(), reserveOf("first"))
+	cluster := rig.StartCluster(t, network)
+	g, edge := cluster.StartGateway(), cluster.Client("e1")
+	_, err := edge.Reserve(t.Context(), reserveOf("first"))
 	rig.Check(t, err)
-	c, tries := rig.Connect(t, g.URL, client.Options{Subscriber: homeAt(1), Patience: -1}), 0
+	c, r := rig.Connect(t, g.URL, client.Options{Subscriber: homeAt(1), Patience: -1}), reserveOf("large")
+	r.Kbps, r.Wait = 90_000_000, durationpb.New(0)
 	rig.Eventually(t, func() error {
-		tries++
-		r := reserveOf(fmt.Sprint("large", tries))
-		r.Kbps, r.Wait = 90_000_000, durationpb.New(0)
 		rig.Check(t, c.Hint(t.Context(), client.HintFor(r)))
-		time.Sleep(600 * time.Millisecond) // By then, what was fetched for the last try's retry has gone back.
-		_, err := c.Reserve(t.Context(), r)
-		return err
+		for began := time.Now(); time.Since(began) < time.Second; time.Sleep(10 * time.Millisecond) {
+			view, err := edge.Status.GetEdge(t.Context(), &v1.GetEdgeRequest{})
+			rig.Check(t, err)
+			if !slices.ContainsFunc(view.Shares, func(s *v1.Share) bool { return s.Link != "thin" && s.QuotaKbps < float64(r.Kbps) }) {
+				_, err := c.Reserve(t.Context(), r)
+				return err
+			}
+		}
+		return errors.New("the hint has fetched too little")
 	})
 
 	var callers errgroup.Group // So many calls share batches.
