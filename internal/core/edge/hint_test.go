@@ -260,7 +260,7 @@ func TestAHintHoldsSlackOnlyWhileItsCallersRequestsUsuallyCome(t *testing.T) {
 	for range 3 {
 		var practice []call.Request
 		for range 100 {
-			practice = append(practice, c.reserve("alt", 1))
+			practice = append(practice, c.reserve("alt", rate))
 		}
 		c.hint(practice...)
 		c.Run(lead)
@@ -363,4 +363,25 @@ func TestAHintForARouteThatIsDownIsIgnored(t *testing.T) {
 	c.Run(time.Second)
 	c.hint(c.reserve("bare", mbps), c.reserve("tv", mbps)) // The second has a protection.
 	c.countsHints(view.Hints{Standing: 1, Ignored: 1})
+}
+
+func TestSmallHintsThatComeTrueEarnNoCreditForLargeOnesThatDoNot(t *testing.T) {
+	const large = 600 * mbps
+	c := newCluster(t, network{})
+	var due [][]call.Request
+	for step := range 300 {
+		var small []call.Request
+		for range 10 {
+			small = append(small, c.reserve("alt", 1))
+		}
+		c.hint(append(small, c.reserve("bare", large))...)
+		if due = append(due, small); len(due) > int(notice/(10*tick)) {
+			c.send(0, due[0]...)
+			due = due[1:]
+		}
+		c.Run(10 * tick)
+		if s := c.share(0, mainLink); step >= 200 && s.Quota >= large {
+			t.Fatalf("at step %d the share is %+v", step, s)
+		}
+	}
 }

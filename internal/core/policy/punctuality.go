@@ -1,11 +1,24 @@
 package policy
 
-import "time"
+import (
+	"math/bits"
+	"time"
+
+	"headroom/internal/core/unit"
+)
 
 // HintLife is how long a hint lasts if its request does not come.
 const HintLife = time.Second
 
 const hintAges = int(HintLife / hintStep)
+
+// Punctualities has a caller's table for each order of size, so that small hints which come true earn large ones no credit.
+type Punctualities [hintSizes]Punctuality
+
+// Of returns the table for hints of about a rate.
+func (all *Punctualities) Of(rate unit.Kbps) *Punctuality {
+	return &all[min(bits.Len64(uint64(rate))/hintSizeBits, hintSizes-1)]
+}
 
 // Punctuality is a life table of one caller's hints at an edge: at each age, how long they have stood, and how many
 // requests have come. It tells when the next one's request is likely. The zero value expects that soon.

@@ -99,6 +99,8 @@ const (
 	hintStep   = 20 * time.Millisecond // A caller's table tells ages so far apart.
 	hintMemory = 256                   // It is halved after so many hints.
 	hintPrior  = 0.25                  // What is assumed of a new caller counts for so many.
+	// A caller has so many tables, for sizes that lie so many powers of two apart. One has 2,048 to 32,767 kbps.
+	hintSizes, hintSizeBits = 7, 4
 	// Classes of worth lie so many times apart. The lowest prevents so many false rejects a second with each kbps.
 	hintClassRatio, leastHintWorth = 4, 1e-9
 	// A hint counts for so many times its worth, since the slack that it takes is also valued for requests that will have hints.

@@ -52,7 +52,7 @@ type hinterID struct {
 
 type hinter struct {
 	hinterID
-	policy.Punctuality
+	tables   policy.Punctualities
 	standing int
 	last     unit.Mono
 }
@@ -172,17 +172,19 @@ func (hs *hints) add(h *hint, one int) {
 	}
 }
 
+func (h *hint) table() *policy.Punctuality { return h.by.tables.Of(h.rate) }
+
 // age returns how long a hint has stood, and tells its caller's table.
 func (h *hint) age(now unit.Mono) time.Duration {
 	age := now.Sub(h.given)
-	h.by.Stood(h.counted, age)
+	h.table().Stood(h.counted, age)
 	h.counted = age
 	return age
 }
 
 // regrade tells a hint's links how likely its request is by now.
 func (d *Desk) regrade(h *hint, now unit.Mono) {
-	perSecond, until := h.by.Outlook(h.age(now), h.fetch.parts.FetchTime())
+	perSecond, until := h.table().Outlook(h.age(now), h.fetch.parts.FetchTime())
 	h.fetch.perSecond, h.perSecond = h.fetch.perSecond-h.perSecond+perSecond, perSecond
 	d.Quota.ExpectHint(h.fetch.parts, h.fetch.perSecond)
 	h.dueAt = h.given.Add(until)
@@ -211,7 +213,7 @@ func (d *Desk) endHint(k book.Key, choices []choice) {
 		came = came || choices[i].Route == h.route && 2*choices[i].Rate >= h.rate
 	}
 	d.leaveFetch(h, came)
-	h.by.Ended(h.age(d.Clock.Mono()), came)
+	h.table().Ended(h.age(d.Clock.Mono()), came)
 	if came {
 		hs.count.Followed++
 	} else {
