@@ -74,7 +74,7 @@ func (p *Punctuality) Outlook(age, fetch time.Duration) (perSecond float64, unti
 func (p *Punctuality) hazard(step, ahead int) (highest float64) {
 	for i := max(step-1, 0); i <= min(step+ahead, hintAges-1); i++ {
 		prior := hintPrior * hintStep.Seconds()
-		highest = max(highest, (float64(p.came[i])+hintPrior/float64(i+1))/(float64(p.stood[i])+prior))
+		highest = max(highest, (hintProof*float64(p.came[i])+hintPrior/float64(i+1))/(float64(p.stood[i])+prior))
 	}
 	return highest
 }

@@ -104,7 +104,9 @@ const (
 	// Classes of worth lie so many times apart. The lowest prevents so many false rejects a second with each kbps.
 	hintClassRatio, leastHintWorth = 4, 1e-9
 	// A hint counts for so many times its worth, since the slack that it takes is also valued for requests that will have hints.
-	hintBias = 8
+	hintBias = 2
+	// What a caller's requests have shown counts for so many times more again. What is only assumed of a new one does not.
+	hintProof = 4
 	// One that stands for fewer requests a second is unlikely, and is taken to stand for so few.
 	likelyHint, unlikelyHint = 1, 0.01
 	unlikelyShare            = 0.25 // All of those together get this share of what is worth still less.
