@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -128,7 +129,9 @@ func (f *certFlags) open(edges []string) (*nodedir.Cluster, []unit.NodeID, error
 		if err != nil {
 			return nil, nil, err
 		}
-		ids = append(ids, id)
+		if !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
 	}
 	return cluster, ids, nil
 }

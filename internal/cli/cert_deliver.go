@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/unit"
@@ -34,7 +37,8 @@ func (s *signer) deliver(cmd *cobra.Command, ids []unit.NodeID, paths []string, 
 	a, err := connectAdmin(cmd, &target{dir: s.Dir, credentialName: nodedir.AdminFile})
 	if err == nil {
 		defer a.close()
-		done, err = forEach(renewals, func(r renewal) string { return r.node }, func(r renewal) error { return a.sendRenewal(r, witnesses) })
+		all := func(names []string) string { return strings.Join(names, ", ") } // Nothing else tells which they are.
+		done, err = forEachListing(all, renewals, func(r renewal) string { return r.node }, func(r renewal) error { return a.sendRenewal(r, witnesses) })
 	}
 	cmd.PrintErrf("%d of %d nodes have their new certificate.\n", len(done), len(ids))
 	if err != nil {
@@ -73,8 +77,14 @@ func (a *admin) sendRenewal(r renewal, witnesses []*x509.Certificate) error {
 	case err != nil:
 		return err
 	}
-	if shown, err = a.renewCertificate(r.node, sealed); err == nil && !bytes.Equal(shown, pki.AllCertificates(renewed)[0].Raw) {
-		return errors.New("it still shows another certificate")
+	now, err := a.renewCertificate(r.node, sealed)
+	if status.Code(err) == codes.FailedPrecondition { // Its key may be gone, through another command or an attempt whose answer was lost.
+		if again, unasked := a.renewCertificate(r.node, nil); unasked == nil && !bytes.Equal(again, shown) {
+			now, err = again, nil
+		}
+	}
+	if err == nil && !bytes.Equal(now, pki.AllCertificates(renewed)[0].Raw) {
+		return errors.New("it shows another certificate, as after another renewal at the same time")
 	}
 	return err
 }

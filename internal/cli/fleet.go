@@ -102,6 +102,11 @@ func selectEdges(cluster *v1.GetClusterResponse, target string) ([]*v1.EdgeSumma
 // forEach calls f for several items at once. It returns the names of those for which f succeeded, and
 // one error for all the others, in which those that failed alike share a line.
 func forEach[T any](items []T, name func(T) string, f func(T) error) (done []string, _ error) {
+	return forEachListing(someOf, items, name, f)
+}
+
+// forEachListing is forEach with another way to list the names on a line.
+func forEachListing[T any](list func([]string) string, items []T, name func(T) string, f func(T) error) (done []string, _ error) {
 	outcomes := make([]error, len(items))
 	var group errgroup.Group
 	group.SetLimit(atOnce)
@@ -126,7 +131,7 @@ func forEach[T any](items []T, name func(T) string, f func(T) error) (done []str
 	}
 	var errs []error
 	for _, cause := range causes {
-		errs = append(errs, fmt.Errorf("%s: %s", someOf(failed[cause]), cause))
+		errs = append(errs, fmt.Errorf("%s: %s", list(failed[cause]), cause))
 	}
 	return done, errors.Join(errs...)
 }

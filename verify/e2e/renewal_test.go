@@ -2,9 +2,12 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 
 	"headroom/internal/host/pki"
@@ -67,4 +70,39 @@ func TestKeysOfANewCAAreSentOnlyOnTheOperatorsWord(t *testing.T) {
 	if !slices.ContainsFunc(pki.AllCertificates(text), pki.AllCertificates(newest)[0].Equal) {
 		t.Error("the node's ca.crt lacks the CA of its new certificate")
 	}
+}
+
+func TestARenewalNamesEveryNodeThatItHasMissed(t *testing.T) {
+	t.Parallel()
+	var keys []string
+	nodes := spareAddresses(t, 12)
+	for _, n := range nodes {
+		keys = append(keys, fmt.Sprintf("peer: %q, api: %q", n.PeerAddr, n.APIAddr))
+	}
+	dir := t.TempDir()
+	succeeds(t, "init", "--dir", dir, "--topology", writeFile(t, oneLink(keys...)))
+	startEdge(t, filepath.Join(dir, "nodes", "e0"), "--api-listen", nodes[0].APIAddr)
+	if said := succeeds(t, "cert", "renew", "--yes", "--dir", dir); !strings.Contains(said, "e1, e2, e3, e4, e5, e6, e7, e8, e9, e10, e11: it does not answer") {
+		t.Error(said)
+	}
+}
+
+func TestRenewalsThatOverlapSayWhatEachNodeHas(t *testing.T) {
+	t.Parallel()
+	m := startManaged(t)
+	if said := m.run("cert", "renew", "e1", "e1"); !strings.Contains(said, "1 of 1 nodes") {
+		t.Error(said)
+	}
+	var commands sync.WaitGroup
+	for range 4 {
+		commands.Go(func() {
+			said, err := headroom("cert", "renew", "--dir", m.operator)
+			if explained := strings.Contains(said, "5 of 5 nodes") || strings.Contains(said, "another renewal"); err != nil || !explained || strings.Contains(said, "sealed") {
+				t.Error(said, err)
+			}
+		})
+	}
+	commands.Wait()
+	m.run("cert", "renew")
+	m.expectRenewed(m.names...)
 }

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/hpke"
 	"crypto/tls"
@@ -9,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"headroom/internal/core/plan"
@@ -25,6 +27,12 @@ var (
 	ErrRenewed  = errors.New("it has the new certificate already")
 	ErrOlderCA  = errors.New("its certificate is from an older CA")
 	errKeysKind = errors.New("the key is not an ECDSA key")
+)
+
+// Errors of Renew.
+var (
+	errOutOfDate = errors.New("the new certificate is not valid at the node's time; check the clock of the machine that has signed it")
+	errGoesBack  = errors.New("the new certificate is from an older CA than the one in use")
 )
 
 // SealRenewal encrypts a node's new key and certificate for the holder of the certificate that was shown for that node.
@@ -81,7 +89,7 @@ func checkSuccession(shown, next *x509.Certificate, witnesses []*x509.Certificat
 func (i *Identity) Shown() []byte { return i.certificate().Leaf.Raw }
 
 // Renew takes what SealRenewal has made for the key in use, and returns once the node's folder has it safely.
-// The folder is left as it was unless the node could start with the new certificate.
+// The folder is left as it was unless the node could start with the new certificate, and its peers would accept that.
 func (i *Identity) Renew(sealed []byte) error {
 	i.renewing.Lock()
 	defer i.renewing.Unlock()
@@ -94,16 +102,43 @@ func (i *Identity) Renew(sealed []byte) error {
 		return err
 	}
 	t := i.trust.Load()
-	if err := t.verifyOwn(next.Leaf); err != nil {
+	if err := t.verifySuccessor(i.certificate().Leaf, next.Leaf, i.now()); err != nil {
 		return err
 	}
 	// The folder must name the new certificate's CA first, since the plan that does may be lost with the node's data.
 	authorities := filepath.Join(filepath.Dir(i.path), AuthoritiesFile)
-	known, _ := os.ReadFile(authorities) // It only adds the CAs above the cluster's, which no node needs.
-	if err := overwrite(authorities, EncodeTrust(t.authorities, AllCertificates(known))); err != nil {
-		return err
+	had, _ := os.ReadFile(authorities) // It only adds the CAs above the cluster's, which no node needs.
+	if list := EncodeTrust(t.authorities, AllCertificates(had)); !bytes.Equal(list, had) {
+		if err := overwrite(authorities, list); err != nil {
+			return err
+		}
 	}
 	return overwrite(i.path, text)
+}
+
+// verifySuccessor demands more than a start does, since a node that is shut out by a renewal cannot be sent another.
+// An older authority may be on its way out because its key was stolen.
+func (t *trust) verifySuccessor(own, next *x509.Certificate, now time.Time) error {
+	if err := t.verifyOwn(next); err != nil {
+		return err
+	}
+	if t.verify(next, now) != nil {
+		return errOutOfDate
+	}
+	if t.newestSigner(next) < t.newestSigner(own) {
+		return errGoesBack
+	}
+	return nil
+}
+
+// newestSigner returns an index among the authorities, or -1.
+func (t *trust) newestSigner(leaf *x509.Certificate) int {
+	for i, ca := range slices.Backward(t.authorities) {
+		if leaf.CheckSignatureFrom(ca) == nil {
+			return i
+		}
+	}
+	return -1
 }
 
 // overwrite keeps a file's mode. It writes through a symbolic link, which would otherwise be lost to whoever made it.

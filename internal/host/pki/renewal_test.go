@@ -7,7 +7,10 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"headroom/internal/core/plan"
 )
 
 func folderOf(t *testing.T, a *Authority, s Subject) *Identity {
@@ -76,5 +79,66 @@ func TestARenewalWritesThroughASymbolicLink(t *testing.T) {
 	err := node.Renew(must(SealRenewal(renewed, node.Shown(), []*x509.Certificate{ours.Certificate()})))
 	if err != nil || !bytes.Equal(must(os.ReadFile(managed)), renewed) {
 		t.Errorf("the link's target is not renewed: %v", err)
+	}
+}
+
+func (i *Identity) renewWith(text []byte, witnesses ...*Authority) error {
+	var shownBy []*x509.Certificate
+	for _, a := range witnesses {
+		shownBy = append(shownBy, a.Certificate())
+	}
+	return i.Renew(must(SealRenewal(text, i.Shown(), shownBy)))
+}
+
+func (i *Identity) trustAlso(later *Authority) {
+	i.SetKeys("c", plan.Keys{Authorities: [][]byte{i.inFolder[0].Raw, later.Certificate().Raw}})
+}
+
+// The operator's clock may be wrong, and every node would then lose the connections by which it could be mended.
+func TestANodeTakesNoRenewalThatIsOutOfDate(t *testing.T) {
+	ours, subject := must(NewAuthority("c")), Subject{Cluster: "c", ID: 1, Name: "e1"}
+	node := folderOf(t, ours, subject)
+	held := node.Shown()
+	var early []byte
+	synctest.Test(t, func(*testing.T) {
+		time.Sleep(time.Until(ours.Certificate().NotBefore.Add(3 * backdate)))
+		early = must(ours.Issue(subject, DefaultValidity))
+	})
+	for name, text := range map[string][]byte{"has ended": must(ours.Issue(subject, -time.Hour)), "has yet to begin": early} {
+		if err := node.renewWith(text, ours); err == nil || !bytes.Equal(node.Shown(), held) {
+			t.Fatalf("one that %s is taken", name)
+		}
+	}
+}
+
+// Whoever has stolen the old CA's key could otherwise undo each step of its replacement.
+func TestARenewalNeverGoesBackToAnOlderCA(t *testing.T) {
+	older, newer, subject := must(NewAuthority("c")), must(NewAuthority("c")), Subject{Cluster: "c", ID: 1, Name: "e1"}
+	node := folderOf(t, older, subject)
+	node.trustAlso(newer)
+	for step, c := range []struct {
+		signer *Authority
+		taken  bool
+	}{{older, true}, {newer, true}, {older, false}, {newer, true}} {
+		if err := node.renewWith(must(c.signer.Issue(subject, time.Hour)), older, newer); (err == nil) != c.taken {
+			t.Fatalf("step %d gives %v", step, err)
+		}
+	}
+}
+
+func TestARenewalWritesTheListOfCAsOnlyIfThatChanges(t *testing.T) {
+	older, newer, subject := must(NewAuthority("c")), must(NewAuthority("c")), Subject{Cluster: "c", ID: 1, Name: "e1"}
+	node := folderOf(t, older, subject)
+	list := filepath.Join(filepath.Dir(node.path), AuthoritiesFile)
+	before := must(os.Stat(list))
+	if err := node.renewWith(must(older.Issue(subject, time.Hour)), older); err != nil || !os.SameFile(before, must(os.Stat(list))) {
+		t.Errorf("the list, which may be mounted read-only, is written for nothing, or: %v", err)
+	}
+	node.trustAlso(newer)
+	if err := node.renewWith(must(newer.Issue(subject, time.Hour)), older); err != nil {
+		t.Fatal(err)
+	}
+	if err := must(LoadIdentity(1, node.path, must(os.ReadFile(list)), node.log)).Check(); err != nil {
+		t.Errorf("without its plan, the node would not start: %v", err)
 	}
 }
