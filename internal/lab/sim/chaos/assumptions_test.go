@@ -3,6 +3,7 @@ package chaos
 import (
 	"testing"
 
+	"headroom/internal/core/disk"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/world"
 )
@@ -51,6 +52,20 @@ func TestWhatOnlyALoneMembersOriginalHeardCatchesNoPutBack(t *testing.T) {
 		down := run.homeHasHeardPast(edge.ID, end)
 		if run.Start(home.ID); down || run.homeHasHeardPast(edge.ID, end) {
 			t.Error("the clone is taken to have heard of it")
+		}
+	})
+}
+
+func TestABootMarkShowsOnlyTheReplicasThatItsBootHasHad(t *testing.T) {
+	withMachines(t, 3, func(run *trial, _ *world.Machine) {
+		m := run.Machines[run.Plan().Hosts()[0]]
+		run.nodes[m.ID].readyIn = m.Boots
+		im := run.imageOf(m)
+		if len(replicasIn(im.logs)) == 0 || !run.marked(m, im) {
+			t.Error("an image of this boot's own replicas may not be put back")
+		}
+		if im.logs = append(im.logs, disk.LogID{Kind: disk.Replica, N: uint32(len(run.Plan().Stewards))}); run.marked(m, im) {
+			t.Error("an image with a replica that this boot has never had may be put back")
 		}
 	})
 }

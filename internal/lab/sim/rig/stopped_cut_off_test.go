@@ -44,12 +44,9 @@ func TestAnEdgeThatIsStoppedWhileCutOffGoesOnAtItsNextStart(t *testing.T) {
 // The old machine may yet boot and spend its quota, so the copy must not have that too.
 func TestTheFolderOfAnEdgeThatWasStoppedWhileCutOffMovesOnlyBehindAFence(t *testing.T) {
 	atOutpost(t, plan.TrustAlways, func(c *outpost) {
-		heal := c.cutOff()
+		c.cutOff()
 		c.stopAndExpect(true)
-		c.m.Unplugged = true
-		heal()
-		c.World.Replace(c.m).Disk.Restore(c.m.Disk.Image())
-		c.Start(c.id)
+		c.moveWhileUnplugged()
 		c.within(10*time.Second, "the copy breaks", c.inStage(c.id, view.InDoubt))
 		c.obtain(2*time.Second, "the film is confirmed", c.id, c.film)
 		if c.reboot(0); c.askHere(c.small()).Outcome != call.OK || !c.ShowsFence(c.id) { // The checker holds the fence to that.
@@ -89,5 +86,88 @@ func TestABackupsStopCountsOnlyUntilItIsBack(t *testing.T) {
 		c.Run(2 * backupLimit)
 		c.cutOff()
 		c.stopAndExpect(true)
+	})
+}
+
+// moveWhileUnplugged starts a copy of the stopped edge's folder on a machine that the others reach.
+func (c *outpost) moveWhileUnplugged() {
+	c.m.Unplugged = true
+	c.HealAll()
+	c.World.Replace(c.m).Disk.Restore(c.m.Disk.Image())
+	c.Start(c.id)
+}
+
+// No backup has these answers, so only the folder can bring them along.
+func TestAFolderThatWasLeftOpenTakesAllItsAnswersWithIt(t *testing.T) {
+	for name, before := range map[string]func(c *outpost){
+		"in its first run":     func(*outpost) {},
+		"after going on alone": func(c *outpost) { c.reboot(time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			atOutpost(t, plan.TrustAlways, func(c *outpost) {
+				c.cutOff()
+				before(c)
+				admitted := c.small()
+				c.expectOutcome(c.id, call.Request{Op: call.Release, ID: c.film.ID}, call.OK)
+				c.expectOutcome(c.id, admitted, call.OK)
+				c.stopAndExpect(true)
+				c.moveWhileUnplugged()
+				c.within(10*time.Second, "the copy breaks", c.inStage(c.id, view.InDoubt))
+				if kept, ended := c.get(c.id, admitted.ID), c.get(c.id, c.film.ID); kept.Outcome != call.OK || ended.Outcome == call.OK {
+					c.fatalf("the admit reads as %+v, and the released film as %+v", kept, ended)
+				}
+			})
+		})
+	}
+}
+
+// Only a backup has heard of the close, so nothing but the log itself keeps the original from its quota.
+func TestATrustedFolderThatWasClosedUnheardMovesAndItsOriginalStaysIdle(t *testing.T) {
+	atOutpost(t, plan.TrustAlways, func(c *outpost) {
+		backup := c.Plan().Nodes[c.id].Backups[0]
+		c.sever([]unit.NodeID{c.id}, slices.DeleteFunc(c.Others(c.id), func(id unit.NodeID) bool { return id == backup }))
+		c.stopAndExpect(false)
+		c.moveWhileUnplugged()
+		c.within(5*time.Second, "the copy is ready", c.ready(c.id))
+		c.expectOrdinary(c.id, []string{c.film.ID})
+		c.expectNoFence()
+
+		c.m.PowerOff()
+		c.StartOn(c.m)
+		c.Run(2 * aloneWithin)
+		for _, r := range []call.Request{c.small(), {Op: call.Release, ID: c.film.ID}} {
+			if c.admitsOn(c.m, r) {
+				c.fatalf("the original has done %+v, which the copy knows nothing of", r)
+			}
+		}
+	})
+}
+
+func TestAnEdgeThatLeadsItsOwnHomeTakesThatForNoSignOfLife(t *testing.T) {
+	evening(t, plan.TrustAlways, func(s *stage) {
+		home, _ := s.Plan().Home(0)
+		leader, _, _ := s.Leader(home)
+		c := &outpost{stage: s, id: leader, m: s.Machines[leader]}
+		if own, _ := s.Plan().Home(leader); own != home {
+			s.fatalf("the leader has another home")
+		}
+		s.viewers(leader, 1)
+		s.Run(time.Second)
+		c.cutOff()
+		c.stopAndExpect(true)
+	})
+}
+
+// Its standby may take over meanwhile, so it could not go on alone.
+func TestAHalfThatIsStoppedWhileCutOffLeavesNothingOpen(t *testing.T) {
+	couples(t, plan.TrustAlways, func(c *couple) {
+		process := c.Node(c.own.ID)
+		c.Isolate(c.site())
+		if c.stop(c.own.ID); process.LeavesLogOpen() {
+			c.fatalf("it has left its log open")
+		}
+		c.HealAll()
+		c.serves(10*time.Second, "the standby admits")
+		c.hasLostNothing(0)
 	})
 }
