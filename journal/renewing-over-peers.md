@@ -27,3 +27,18 @@ The node writes `ca.crt` from the CAs that it already trusts, and never from the
 ## What stays by hand
 
 A node whose certificate has expired or been revoked, a node that is away, and a gateway. The command exits with 0 when some nodes were not reached, since scripts for 0.8.0 go on to copy the files.
+
+## What a model tester found
+
+| Finding | Fix |
+| --- | --- |
+| A node checked the new certificate as it does at a start, without its dates. An operator's clock that is over 30 days fast would have given every node one that had not begun, and callers would have refused them all. | The node refuses what is not valid at its own time. |
+| While a stolen CA was being replaced, its thief could send each node a certificate of that CA again. That would block `drop-old-ca`, or shut the nodes out after it. | A renewal never goes back to an older CA. |
+| With 20 nodes dark, the command named eight "and 12 more", and nothing else tells which they are. | It names all. |
+| Two renewals at once, or a node that was named twice, ended in a cipher's error, even where the node had the file. | The command asks again what the node shows. |
+| A `ca.crt` that is mounted read-only stopped every renewal. | It is written only if it changes. |
+
+With 192 edges and eight machines as processes on four shared cores, over TLS, three renewals took 0.5 to 0.7 s. With 20 edges paused two took 5.6 and 6.9 s, and with a machine paused beside 20 dead edges one took 8.7 s.
+The audit's trial `certificates` renews under load from a folder that is not the nodes'.
+
+**Left as it is.** After a change to your own CA, a node's `ca.crt` lacks the root above the new one, since `node.pem` does not carry it. Nodes do not need it, and callers get the cluster's file.
