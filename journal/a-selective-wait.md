@@ -32,6 +32,16 @@ Each cell has the false rejects a million, and the share of requests that waited
 I chose 1 from the small runs, and that was wrong. With 400 sharers a quiet edge has seen hardly any sizes, and the steward has not heard of many small releases. The false rejects that remained were all on links between 92.9% and 95%.
 A wide margin costs few waits, so it is 4. The last column was therefore tuned on, and the manual's figure for that one run is not fresh.
 
+## A link that has emptied
+
+A model tester found the wait skipped on links that were not past 95%.
+
+- The edge had itself just released 5% of a link that was called full. Its own use now counts there too.
+- Another edge had done so on a link at 96%, which is not called full, so the steward told nobody. It now tells each edge that it last told of a fill past the promise, once over 7% is free.
+- A steward that can grant nothing for a while calls its links full, however empty they are. That no longer counts, and nor does the word of a steward that is silent.
+
+What another edge frees and keeps within its band is still unknown to all, until the word is a second old. Plain callers had the same 397 false rejects with the steward's new word, and the same 0.64 messages a request.
+
 ## The aim that cannot be met
 
 The aim was that under 0.5% of requests wait. Every request that would be falsely rejected must wait, so the share cannot be much below the plain callers' rate of false rejects, which is 0.9% in the last column.

@@ -63,3 +63,59 @@ So false hints no longer undo the gain, though one caller's still cost plain cal
 A lead that varies widely is what remains. Such a hint really must hold its slack for 300 ms on average, and a table cannot know more than its caller does. False hints also cost messages: each is fetched, given up and handed back.
 
 [The manual](../docs/figures.md#what-callers-can-do) has the six scenarios at 400 edges, the runs with faults, and real processes.
+
+## A second look
+
+A model tester then tried to break hints. The sections above describe the design before that.
+
+### What it found
+
+| Fault | How it showed | Now |
+| --- | --- | --- |
+| Each hint for a group fetched the whole stream. | Forty viewers of one 100 Mbps channel fetched 4.1 Gbps. | They share one fetch, which stands for the sum of their rates of requests and ends with the first viewer. |
+| Small true hints earned credit for large false ones. | Ten of 1 kbps for each of 600 Mbps kept 725 Mbps of a 1 Gbps link at that edge for good. | A token has a table for each factor of 16 in size. |
+| Unlikely hints were reported on links that had nothing for them. | See the messages below. | An edge leaves them out where slack is scarce. |
+| A hint fetches no long allowance. | Under `short_ttl`, a hinted 200 Mbps for an hour was rejected, and one for a minute was not. | It stays so, and the manual says it. A hint has no ttl, and an allowance that was raised for a short request would stay frozen if the edge died. |
+
+Two tests could not fail. The gateway's passed without hints, since its first rejection fetched the quota for a later try. The one about a break passed even when the steward gave hints all that was free, since what is lent to an overdrawn edge counts as used. Both fail now without what they test.
+
+On real processes, 900,000 hints in a few seconds, half of them for 30% or 99% of the link, cost three other edges none of 300 requests. Hints were ignored beside 0.8.0, and an edge that had taken some could go back to it.
+
+### Leads that vary
+
+These are counts of false rejects in the run above, with leads from 30 to 600 ms. Plain callers have 397. Each row is one change by itself, unless it says otherwise.
+
+| Change | All hint | Half hint | No hints, beside a new token's huge false ones |
+| --- | --- | --- | --- |
+| None | 66 | | 429 |
+| Unlikely hints left out, as in all rows but the next | 65 | 278 | 410 |
+| No table: every hint stands for 4 requests a second | 87 | | |
+| The table [smoothed](../experiments/hints/smoothing.patch) over 0.7 standard deviations of the leads; over 1.5 | 147; 250 | | |
+| A hint counts 8 times its worth, and not twice; 32 times | 39; 45 | 195 | |
+| 8 times, with a table for each size | 48 | | **478** |
+| **8 times for requests that have come, and twice for what is assumed**, with those tables | **27** | 196 | 423 |
+
+My guess was that the table was too noisy, and smoothing made things worse. The hints were simply outbid, by slack that was valued for requests which all had hints of their own.
+Raising every bid also raised those of a caller that had shown nothing, so only the evidence is weighed higher.
+
+The gain is smaller on other seeds: 24 became 23 on seed 42, and 107 became 87 in the third run below, where a steady 30 ms left 27. Nearly all that remains on seed 41 is on one link, which hinted callers fill to 93% where plain ones leave it at 91%.
+
+### What false hints cost plain callers
+
+The 8% was mostly chance. These are false rejects, and messages a request to move quota, when another token gives a false hint for each request.
+
+| `evening` | No hints | Before | Now |
+| --- | --- | --- | --- |
+| 200 edges, seed 41 | 397; 0.64 | 429; 1.17 | 418; 0.92 |
+| 200 edges, seed 42 | 307; 0.53 | 306; 1.08 | 309; 0.83 |
+| `--edges 100 --rate 6000 --hold 16s --duration 12s --seed 51` | 1,107; 2.61 | 1,125; 4.28 | 1,091; 3.22 |
+| Together | 1,811 | 1,860 | 1,818 |
+
+### Processor time
+
+`BenchmarkHint`, on a busy machine, took 3.3 µs for a Reserve and its Release, and 6.1 µs with a hint before them. A hint that replaces another took 2.5 µs, and an ignored one 0.8 µs.
+
+I also counted what plain requests pay for everything between 029cd803 and 7b11a17b: hints, the standby, the trial mode and forecasts. Under Valgrind's cachegrind, the core's packages went from 17,405 to 17,674 instructions for a Reserve and its Release in `BenchmarkReserve/plain/15000`, which includes the backups.
+That is 1.5%, or 2.9% with the collector and the simulator. The number of allocations is the same. No function added more than 50 instructions, and the selective wait and hints together added about 40.
+
+`benchmarks/edge beside` ran both builds on one core of a quiet machine, three times. Saturated, the later took 1% to 4% more on the stream, -1% to 5% over unary gRPC and -2% to 12% over JSON. At 250 a second it took from 7% less to 5% more. No one commit is worth undoing for that.
