@@ -41,7 +41,7 @@ A model tester found the wait skipped on links that were not past 95%.
 - A steward that can grant nothing for a while calls its links full, however empty they are. That no longer counts, and nor does the word of a steward that is silent.
 
 What another edge frees and keeps within its band is still unknown to all, until the word is a second old. Plain callers had the same 397 false rejects with the steward's new word, and the same 0.64 messages a request. In a tighter run they had 1,121 where they had had 1,107.
-The scenario `release`, with 24 edges and this wait, shows no gain: 15 false rejects in 60,057 became 17.
+The scenario `release`, with 24 edges and this wait, shows no gain: 15 false rejects in 60,057 became 17. A wait that is never skipped leaves 12 there, so most of those have another cause.
 
 ## The aim that cannot be met
 
