@@ -95,7 +95,7 @@ func (c *Checker) prospects(e *edge, asked *op, x plan.Crossing) map[string]pros
 			}
 			p := ids[r.id]
 			for _, o := range r.changes {
-				if !o.void || o.ticket == asked.ticket {
+				if !o.void || e == asked.edge && o.at == asked.at { // An atomic batch is weighed with its earlier parts.
 					p.take(o, x, c.world.Time())
 				}
 			}
