@@ -20,8 +20,12 @@ import (
 // So the line hears of a takeover from the half that lives, and never has to guess whether the other is dead or slow.
 // An edge without a standby holds the question until it is given one.
 
-// leadTimeout is how long a half may leave that question open.
-const leadTimeout = api.LeadHold + 2*time.Second
+const (
+	// leadTimeout is how long a half may leave that question open.
+	leadTimeout = api.LeadHold + 2*time.Second
+	// askAloneEvery is for an edge without a standby that does not hold the question.
+	askAloneEvery = 30 * time.Second
+)
 
 // use is how much a line is needed.
 type use struct {
@@ -75,11 +79,32 @@ func (l *Line) startWatching() {
 	needed := l.needsWatching()
 	l.use.watching.Store(needed || !l.learns && !l.paired.Load())
 	for _, h := range l.halves {
-		if needed && !h.watched {
+		switch {
+		case !needed, h.watched:
+		case l.awaitsCall(h):
+			l.use.watching.Store(false)
+		default:
 			h.watched = true
 			go l.watch(h)
 		}
 	}
+}
+
+// noteLoss takes the end of a half's connection. An edge with too many closes idle ones, which must not all come back and
+// push each other out. So between two calls a line comes back once to a half, which may have restarted, and never to an edge without a standby.
+func (l *Line) noteLoss(h *half) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	last := l.use.last.Load()
+	if !l.paired.Load() || h.lostAfter == last {
+		h.leftAfter = last
+	}
+	h.lostAfter = last
+}
+
+// awaitsCall needs the lock.
+func (l *Line) awaitsCall(h *half) bool {
+	return l.use.streams.Load() == 0 && h.leftAfter == l.use.last.Load()
 }
 
 // reconsider ends the watching of a half unless it is still needed, and reports whether it goes on.
@@ -87,7 +112,7 @@ func (l *Line) reconsider(h *half) (watched bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.use.watching.Store(false) // This comes first, so that a call which begins now starts the watch again.
-	if h.watched = h.open.Err() == nil && l.needsWatching(); !h.watched {
+	if h.watched = h.open.Err() == nil && l.needsWatching() && !l.awaitsCall(h); !h.watched {
 		h.claim.Store(nil)
 	}
 	return h.watched
@@ -122,12 +147,15 @@ func (l *Line) watch(h *half) {
 		l.hear(h, answer)
 		alone = err == nil && answer.Partner == nil
 		switch code := status.Code(err); {
+		case code == codes.Unavailable && known != nil:
+			l.noteLoss(h)
+			fallthrough
 		case code == codes.Unavailable, code == codes.DeadlineExceeded:
 			sleep(h.open, answerGrace)
-		case alone && known == nil: // It will hold the next question.
+		case alone && (known == nil || *known != answer.Lead): // It will hold the next question.
 		case answer.GetPartner() == nil: // It may hold too many questions, or will not say.
 			select {
-			case <-time.After(askEvery):
+			case <-time.After(l.askingPause()):
 			case <-l.use.refused:
 			case <-h.open.Done():
 			}
@@ -135,6 +163,13 @@ func (l *Line) watch(h *half) {
 			sleep(h.open, answerGrace)
 		}
 	}
+}
+
+func (l *Line) askingPause() time.Duration {
+	if l.paired.Load() {
+		return askEvery
+	}
+	return askAloneEvery
 }
 
 func (h *half) claimed() uint64 {
@@ -168,10 +203,13 @@ func (l *Line) halvesAfter(from *half, answer *v1.GetLeadResponse) []*Node {
 		return n.cluster != "" && n != from.node && answer.Lead > 0 && !is(answer.Node) && !is(answer.Partner)
 	})
 	partner := &Node{ID: answer.Partner.GetId(), URL: canonical(answer.Partner.GetUrl()), cluster: answer.Cluster}
+	isKept := func(h *half) bool {
+		return slices.Contains(nodes, h.node) && (h.id == partner.ID || h.node.URL == partner.URL)
+	}
 	switch {
 	case partner.URL == "", partner.cluster == "":
 	case from.node.hasTLS() && !partner.hasTLS(): // That would be this machine's loopback, and not the edge's.
-	case slices.ContainsFunc(l.halves, func(h *half) bool { return h.id == partner.ID || h.node.URL == partner.URL }):
+	case slices.ContainsFunc(l.halves, isKept):
 	case len(nodes) >= mostAddresses:
 	default:
 		nodes = append(nodes, partner)

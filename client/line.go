@@ -54,6 +54,8 @@ type half struct {
 	id         string // It has given this as its own.
 	watched    bool
 	handedOver bool // It says that the last leader stopped cleanly.
+	// These are readings of use.last: when its connection last ended, and when the line ceased to open another.
+	lostAfter, leftAfter int64
 }
 
 // Lead is the time for which a Line takes one half for the leader.
