@@ -52,7 +52,7 @@ func (r *Runner) standBy(own *durable.Replayed) {
 	}
 	r.standby = pair.NewStandby(pair.StandbyConfig{
 		Machine: r.machine, Partner: partner, Shift: wire.Shift(r.rand.Uint64() | 1), Env: r.env, Clock: r.clock, Pacer: r.pacer,
-		Plan: func() *plan.Plan { return r.plan }, Empty: r.pacedLog, Unsaved: r.env.unsaved,
+		Plan: func() *plan.Plan { return r.plan }, Empty: r.pacedLog, Unsaved: r.env.unsaved, Space: r.diskSpace,
 		Write: func(f disk.Frame) {
 			r.env.proves = true
 			r.env.Write(commitlog.ID, f)
@@ -218,11 +218,18 @@ func (r *Runner) flushHalf() unit.Mono {
 	case e.frames.Closed(false), e.pair.Hopeless():
 		r.restart()
 		return now
-	case e.serves() && e.pair.MustHandBack():
+	case e.serves() && (e.pair.MustHandBack() || r.yieldsForSpace(now)):
 		e.close(0)
 		return now
 	}
 	return unit.Never
+}
+
+// yieldsForSpace reports whether a leader whose disk is too full for new reservations can leave them to the other machine.
+// It may win the start that follows itself, and then tries again after a while.
+func (r *Runner) yieldsForSpace(now unit.Mono) bool {
+	e := r.edge
+	return e.pair.OtherHasRoom() && e.frames.FillsDisk() && !e.frames.OutgrowsCopies() && now.Sub(r.half.openedAt) > time.Second && r.CanHandOver()
 }
 
 // awaitedPartner lists the other machine if that is dark, and nothing but an operator's word could stand in for it.

@@ -120,9 +120,10 @@ type Mirrored struct {
 	Shift   Shift  `pb:"1" since:"8"`
 	Has     Point  `pb:"2" since:"8"` // It is zero if the log must be replaced.
 	Synced  Point  `pb:"3" since:"8"`
-	Refused uint32 `pb:"4" since:"8"` // A Mirror of this attempt did not fit.
-	Fit     bool   `pb:"5" since:"8"` // The synced log is whole, and nothing speaks against its disk.
-	Leaving bool   `pb:"6" since:"8"` // The process is stopping.
+	Refused uint32 `pb:"4" since:"8"`  // A Mirror of this attempt did not fit.
+	Fit     bool   `pb:"5" since:"8"`  // The synced log is whole, and nothing speaks against its disk.
+	Leaving bool   `pb:"6" since:"8"`  // The process is stopping.
+	Crowded bool   `pb:"10" since:"8"` // Its disk has too little space for it to lead.
 
 	// These say which of two that have no leader is to start.
 	Heard    Shift     `pb:"7" since:"8"` // The message is no older than this shift of the receiver.

@@ -82,6 +82,11 @@ func eventsIn(space int) int { return max(space*2/5, 0) }
 // FillsDisk reports whether requests that would lengthen a compaction must be refused.
 func (l *Frames) FillsDisk() bool { return l.surplus() < 0 || l.downTo(l.Records.Owed()) }
 
+// Crowds reports whether a run of the log would soon fill a disk with so much space. The margin keeps two halves from handing over to and fro.
+func (l *Replayed) Crowds(space disk.Space) bool {
+	return space.Spare-space.Claimed < l.SpaceWanted()*7/8
+}
+
 // CopySizeNeeded is the least copy_size that would not make it so. It is zero for a log that has no copies.
 func (l *Frames) CopySizeNeeded() int {
 	if len(l.Plan.Nodes[l.Self].Backups) == 0 {

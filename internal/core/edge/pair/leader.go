@@ -284,6 +284,11 @@ func (l *Leader) MustHandBack() bool {
 	return l.Paired() && l.keepsUp() && l.onStandby() && !l.plan.WantsPair(l.c.Machine)
 }
 
+// OtherHasRoom reports whether the other machine could take over now, and has the space on its disk to admit more.
+func (l *Leader) OtherHasRoom() bool {
+	return l.inStep() && !l.said.Crowded && l.plan.WantsPair(l.c.Machine)
+}
+
 // mayJoin reports whether a run that is alone may begin to wait. One that is cut off could not stop again.
 func (l *Leader) mayJoin(now unit.Mono) bool {
 	_, inTouch := l.c.Home(l.home.Group)
@@ -411,6 +416,8 @@ func (l *Leader) whyUnpaired() string {
 		return "the other machine does not answer"
 	case l.said.Leaving:
 		return "the other machine is stopping"
+	case l.said.Crowded && !l.keepsUp():
+		return "the other machine's disk is full"
 	case !l.said.Fit || l.stream.shift == 0 || l.filling:
 		return "the other machine is catching up"
 	case !l.keepsUp() || l.c.Clock.Mono() < l.probationEnds:

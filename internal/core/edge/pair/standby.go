@@ -25,8 +25,9 @@ type StandbyConfig struct {
 	Plan             func() *plan.Plan
 
 	Empty   func() *durable.Replayed
-	Write   func(disk.Frame) // It appends to the edge's log.
-	Unsaved func() int       // So many frames of that log wait for the disk.
+	Write   func(disk.Frame)  // It appends to the edge's log.
+	Unsaved func() int        // So many frames of that log wait for the disk.
+	Space   func() disk.Space // It is nil for a disk without limit.
 }
 
 // Standby is the machine that does not run its edge, for one shift. It follows the leader's log on its disk and in memory,
@@ -42,6 +43,7 @@ type Standby struct {
 	fit         bool
 	followed    bool // A leader has found the log to be part of its own.
 	wrote       bool // Some of its frames are synced.
+	crowded     bool // So it was at the last beat.
 
 	// The start, the operator and the host set these.
 	Starting bool            // It has a run number.
@@ -216,6 +218,7 @@ func (s *Standby) Replay() error {
 func (s *Standby) Flush(now unit.Mono) unit.Mono {
 	if now >= s.beatAt {
 		s.beatAt, s.other.silent, s.unled = now.Add(beat), s.other.silent+1, s.unled+1
+		s.crowded = s.c.Space != nil && s.log.Crowds(s.c.Space())
 		if s.otherStarts() {
 			s.unled = 0
 		}
@@ -228,7 +231,7 @@ func (s *Standby) Flush(now unit.Mono) unit.Mono {
 }
 
 func (s *Standby) tell() {
-	m := &wire.Mirrored{Shift: s.c.Shift, Refused: s.refuse, Fit: s.fit, Leaving: s.Leaving}
+	m := &wire.Mirrored{Shift: s.c.Shift, Refused: s.refuse, Fit: s.fit, Leaving: s.Leaving, Crowded: s.crowded}
 	if m.Has, m.Synced = s.points(); !s.Led() && s.couldStart() {
 		m.Heard, m.End, m.Starting = s.other.shift, s.End(), s.Starting || s.insists()
 	}

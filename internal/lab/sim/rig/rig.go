@@ -10,6 +10,7 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/node"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -31,6 +32,8 @@ type Cluster struct {
 	Memory int64
 	// Release, if set, gives the highest feature version that a node's next process supports.
 	Release func(unit.NodeID) plan.Features
+	// Space, if set, says what the log of a node that starts from now on has of its disk.
+	Space func(unit.NodeID) disk.Space
 	// Originals are the machines whose nodes have been given to others.
 	Originals []*world.Machine
 
@@ -95,6 +98,9 @@ func (c *Cluster) open(b world.Boot) (world.Process, error) {
 	config := b.Config(c.folders[b.Self])
 	if config.Memory = c.Memory; c.Release != nil {
 		config.Features = c.Release(b.Self)
+	}
+	if c.Space != nil {
+		config.Space = func() disk.Space { return c.Space(b.Self) }
 	}
 	return node.Open(config, b.Env, b.Logs, b.Now)
 }
