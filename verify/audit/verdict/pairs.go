@@ -37,8 +37,9 @@ func (j *judge) checkLeads(edge string) {
 		}
 	}
 	claims = slices.CompactFunc(claims, func(a, b history.Lead) bool { return a.Half == b.Half })
+	var reign span
 	for i, claim := range claims {
-		reign := span{claim.Done, history.Never}
+		reign = span{j.startOfReign(edge, claim, reign.to), history.Never}
 		if i+1 < len(claims) {
 			reign.to = j.endOfReign(edge, claim, claims[i+1])
 			j.Evidence[Takeovers]++
@@ -50,12 +51,24 @@ func (j *judge) checkLeads(edge string) {
 			switch {
 			case op.Half == "" || op.Half == claim.Half || !reign.has(op.Sent) || !reign.has(op.Done):
 			case op.Decided():
-				j.violate(Usurper, "%s had taken over at %.3f, yet %s got %v", claim.Half, claim.Done.Seconds(), op.ID, op)
+				j.violate(Usurper, "%s had taken over at %.3f, yet %s got %v", claim.Half, reign.from.Seconds(), op.ID, op)
 			case op.Outcome == history.NotLeader && i > 0:
 				j.Evidence[Deposed]++
 			}
 		}
 	}
+}
+
+// startOfReign is when a claim was heard, or else its half's first answer to a call from after the last reign.
+// Otherwise neither half would be held to anything while a claim is on its way, which is just when a deposed leader would confirm.
+func (j *judge) startOfReign(edge string, claim history.Lead, lastEnded time.Duration) time.Duration {
+	start := claim.Done
+	for _, op := range j.byEdge[edge] {
+		if op.Half == claim.Half && op.Decided() && op.Sent > lastEnded {
+			start = min(start, op.Done)
+		}
+	}
+	return start
 }
 
 // endOfReign is the earliest that the next claim can have been made. It is heard a little after its first answers,
@@ -78,6 +91,18 @@ func (j *judge) endOfReign(edge string, claim, next history.Lead) time.Duration 
 		}
 	}
 	return max(end, denied)
+}
+
+// mayHoldUp reports whether a fault of one half excuses a slow call. One that the other half was given waits only for the takeover,
+// unless some further fault may have kept that from its home.
+func (j *judge) mayHoldUp(f history.Fault, op *history.Op) bool {
+	if j.Network.PairOf(f.Half) != op.Edge || !f.Overlaps(op.Sent, op.Done) {
+		return false
+	}
+	return op.Half == f.Half || op.Sent <= f.Began+takeoverLimit && op.Done <= f.Began+takeoverLimit+stallLimit ||
+		slices.ContainsFunc(j.Faults, func(o history.Fault) bool {
+			return o.Start != f.Start && (o.Silences() || o.Kind == history.Degrade) && o.Overlaps(op.Sent-recovery, op.Done)
+		})
 }
 
 // checkTakeover shows that a fault of one half landed, and times the longest that its edge then went without an admit.

@@ -27,6 +27,12 @@ func (s *script) lateClaim(refusal float64) {
 	s.call(refusal, history.Get, "a1", history.NotLeader).Half = "a"
 }
 
+func (s *script) slowCall(half string) {
+	s.takeover(2.5)
+	op := s.refuse(3.1, "a2", 1, history.Uncertain)
+	op.Half, op.First, op.Done = half, true, at(4.2)
+}
+
 func (s *script) wipedHalf() {
 	s.takeover(2.1)
 	s.Faults[0].Kind = history.DiskLoss
@@ -56,6 +62,14 @@ var pairCases = []example{
 		s.lateClaim(6.4)
 		s.Leads = append(s.Leads, history.Lead{Half: "a", Sent: at(6.6), Done: at(6.6)})
 	}},
+	{"the deposed half confirms before that claim is heard", Usurper, func(s *script) {
+		s.lateClaim(6.4)
+		s.Faults[1].Kind = history.Cut
+		s.admit(6.7, "a3", 1, 9).Half = "ab"
+	}},
+	{"the leader turns a read away for nothing", Stalled, func(s *script) { s.takeover(2.5); s.call(6.1, history.Get, "a1", history.NotLeader).Half = "ab" }},
+	{"a call waits for the frozen half", right, func(s *script) { s.slowCall("a") }},
+	{"one waits as long at the half that has taken over", Stalled, func(s *script) { s.slowCall("ab") }},
 	{"what it turned away takes effect", Phantom, func(s *script) {
 		s.takeover(2.5)
 		s.refuse(4.1, "a2", 1, history.NotLeader).Half = "a"

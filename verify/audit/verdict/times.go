@@ -74,11 +74,13 @@ func (j *judge) checkStalls() {
 		if i := slices.IndexFunc(j.byEdge[edge.ID], func(op *history.Op) bool {
 			return op.First && op.Done-op.Sent > stallLimit && !slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
 				harms := f.Kills() || f.Kind == history.Pause || f.Kind == history.Degrade && f.Label != history.Slow
-				ofPair := j.Network.PairOf(f.Half) == edge.ID            // checkTakeover times it.
+				if j.mayHoldUp(f, op) {
+					return true
+				}
 				if f.Kills() && f.Hits(edge.ID) && edge.Standby != nil { // A call waits for either half to lead.
 					f.Ended = max(f.Ended, j.firstAnswer(f, edge.ID))
 				}
-				return (harms && f.Hits(edge.ID) || ofPair || f.Kind == history.GatewayDown && f.Gateway == op.Gateway) && f.Overlaps(op.Sent, op.Done)
+				return (harms && f.Hits(edge.ID) || f.Kind == history.GatewayDown && f.Gateway == op.Gateway) && f.Overlaps(op.Sent, op.Done)
 			})
 		}); i >= 0 {
 			j.violate(Stalled, "%s had no fault of its own, yet took this long: %v", edge.ID, j.byEdge[edge.ID][i])
@@ -90,7 +92,7 @@ func (j *judge) checkStalls() {
 func (j *judge) checkAnswered() {
 	for i := range j.Ops {
 		switch op := &j.Ops[i]; {
-		case op.Outcome != history.Uncertain || op.Original || op.Done > j.Length || !j.settled(op):
+		case op.Outcome != history.Uncertain && (op.Outcome != history.NotLeader || op.Stray) || op.Original || op.Done > j.Length || !j.settled(op):
 		case op.Garbled:
 			j.violate(WrongAnswer, "%s %s had a broken answer, with no fault about: %v", op.Edge, op.ID, op)
 		case !op.First: // That is a false reject.

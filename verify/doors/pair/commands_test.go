@@ -31,6 +31,15 @@ func (n *network) isUntroubled() {
 	})
 }
 
+// endsFenceOnlyForGood wants the lease of a trusted disk to hold a pair's fence, until the operator says that the disk will not start again.
+func (n *network) endsFenceOnlyForGood() {
+	n.t.Helper()
+	n.says("Its old quota is fenced", "status", own)
+	out, err := rig.Run(rig.Binary, "fence", "end", own, "--yes", "--dir", n.Dir)
+	rig.Check(n.t, rig.Unless(err != nil && strings.Contains(out, "--never-again"), "within the lease, 'fence end' says:\n%s", out))
+	n.says("have ended", "fence", "end", own, "--yes", "--never-again")
+}
+
 func TestOperatorsSeeAnEdgeThatHasLostItsPair(t *testing.T) {
 	n := start(t, topology)
 	n.reserve("kept")
@@ -70,8 +79,7 @@ func TestAPairThatIsPutBackIsFencedWhicheverHalfLeads(t *testing.T) {
 	n.reserve("kept")
 	n.restart(own)
 	n.says("no longer believe their disks: e0, e0b", "put-back", own, "--yes")
-	n.says("Its old quota is fenced", "status", own)
-	n.says("have ended", "fence", "end", own, "--yes", "--never-again")
+	n.endsFenceOnlyForGood()
 	n.says("home", "get", "kept", "--edge", own)
 	n.paired()
 	n.isUntroubled()
@@ -93,7 +101,7 @@ func TestAHalfThatWasLeftBehindWaitsUntilTheOtherIsGivenUp(t *testing.T) {
 				t.Fatalf("the quota of an edge was freed while one of its halves ran:\n%s", out)
 			}
 			n.says("The wait is over for "+behind, "attest", own, "--yes")
-			n.says("have ended", "fence", "end", own, "--yes", "--never-again")
+			n.endsFenceOnlyForGood() // The other half has led alone, so it may boot and go on.
 			n.leads(behind)
 			n.says("home", "get", "kept", "--edge", own)
 		})

@@ -119,7 +119,8 @@ func (r *results) add(rec *record.Record, calm time.Duration, rounds []round) er
 	return nil
 }
 
-// cost leaves out the calls that the next fault has caught in flight. That may come the moment that the halves are paired.
+// cost leaves out the calls that the next fault has caught in flight, which are its own. That may come the moment that the halves are paired.
+// No node has answered those, so one that was refused counts however late that was.
 func (one round) cost(requests []*record.Request, next time.Duration) (_ takeover, refused []*record.Request) {
 	const inFlight = 100 * time.Millisecond
 	t, admits := takeover{kind: one.kind}, []time.Duration{one.began}
@@ -128,7 +129,8 @@ func (one round) cost(requests []*record.Request, next time.Duration) (_ takeove
 			admits = append(admits, q.Admitted)
 		}
 		decided := q.First == call.OK || q.First == call.Rejected && q.Reason != call.CatchingUp
-		if !decided && q.Answered >= one.began && q.Sent <= one.ended && (q.Answered < next || q.Sent < next-inFlight) {
+		caught := q.First == 0 && q.Answered >= next && q.Sent >= next-inFlight
+		if !decided && !caught && q.Answered >= one.began && q.Sent <= one.ended {
 			refused = append(refused, q)
 		}
 	}
