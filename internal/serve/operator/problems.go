@@ -292,9 +292,18 @@ var edgeProblems = []edgeProblem{{
 	has: is(v1.Health_HEALTH_STOPPED), text: "These edges have been stopped", cost: "Their reservations stand, and their slack has been offered back.",
 	remedy: fixed("Start them, or remove them with 'headroom retire'."),
 }, {
-	has: is(v1.Health_HEALTH_DRAINING), text: "These edges are draining", cost: "They admit nothing.",
+	has: isDraining(false), text: "These edges are draining", cost: "They admit nothing.",
+	remedy: finishRemoval,
+}, {
+	has: isDraining(true), text: "These standbys are being removed", cost: "Keep each running until it is retired, since it may still lead its edge.",
 	remedy: finishRemoval,
 }}
+
+func isDraining(standby bool) func(*v1.EdgeSummary) bool {
+	return func(e *v1.EdgeSummary) bool {
+		return e.Health == v1.Health_HEALTH_DRAINING && (e.StandbyOf != "") == standby
+	}
+}
 
 var machineProblems = []edgeProblem{{
 	has: is(v1.Health_HEALTH_SILENT), text: "These steward machines do not answer", machines: true, critical: true,

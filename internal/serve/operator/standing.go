@@ -171,7 +171,7 @@ func (s *standing) describe(p *plan.Plan, id unit.NodeID, now time.Time) *v1.Edg
 	}
 	if out.Pair = s.describePair(p, id); n.IsStandby() {
 		out.StandbyOf = p.Nodes[*n.StandbyOf].Name
-	} else if out.Health == v1.Health_HEALTH_OK && p.WantsPair(id) && !out.Pair.Paired {
+	} else if out.Health == v1.Health_HEALTH_OK && (p.WantsPair(id) || s.OnStandby) && out.Pair != nil && !out.Pair.Paired {
 		out.Health = v1.Health_HEALTH_UNPAIRED
 	}
 	if s.Release != "" && n.IsEdge() { // No other node has quota to fence.

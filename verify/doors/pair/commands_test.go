@@ -107,3 +107,22 @@ func TestAHalfThatWasLeftBehindWaitsUntilTheOtherIsGivenUp(t *testing.T) {
 		})
 	}
 }
+
+func TestAStandbyThatAloneServesIsNeitherCalledIdleNorRetired(t *testing.T) {
+	n := start(t, topology)
+	n.paired()
+	n.Do(workload.Kill, own)
+	n.Headroom("apply", "--yes", rig.WriteFile(t, "without.yaml", strings.Replace(topology, standbyKey, "", 1)))
+	n.reserve("at-the-standby")
+	n.says("These standbys are being removed: e0b.", "status")
+	n.says("These edges are not paired with their standbys: e0.", "status")
+	if out := n.Headroom("status"); strings.Contains(out, "admit nothing") {
+		t.Errorf("the only half that serves is said not to:\n%s", out)
+	}
+	if out, err := rig.Run(rig.Binary, "retire", standby, "--wait", "1s", "--disk-lost", "--dir", n.Dir); err == nil {
+		t.Fatalf("the only half that has the log was retired:\n%s", out)
+	}
+	n.Do(workload.Restart, own)
+	n.says("e0b is retired", "retire", standby)
+	n.says("home", "get", "at-the-standby", "--edge", own)
+}
