@@ -66,6 +66,9 @@ func (e *Edge) goOnAlone(now unit.Mono) unit.Mono {
 	return e.aloneAt
 }
 
+// mayAnswerAlone reports whether the run need not wait for its check-in. A plan that withdraws the disk's trust ends that.
+func (e *Edge) mayAnswerAlone() bool { return e.alone && e.plan.LeaseOf(e.self) > 0 }
+
 // describeAlone is for a run that answers, although its home has not checked it in.
 func (e *Edge) describeAlone(v *view.Edge) {
 	if v.Stage, v.Unmeasured = view.Alone, e.quota.Unmeasured(); e.state.Lineage.Alone() > 0 {

@@ -177,7 +177,7 @@ func (e *Edge) markRun() {
 
 // serves reports whether requests may be decided.
 func (e *Edge) serves() bool {
-	return (e.isRegistered() || e.alone) && !e.frames.IsClosing() && !e.pair.Stuck()
+	return (e.isRegistered() || e.mayAnswerAlone()) && !e.frames.IsClosing() && !e.pair.Stuck()
 }
 
 // receive takes a message that does not speak against the run.

@@ -80,7 +80,7 @@ func (e *Edge) describeRun(v *view.Edge) {
 	default:
 		v.Stage = view.Serving
 	}
-	if e.alone && !e.isRegistered() || e.state.Lineage.Alone() > 0 {
+	if e.mayAnswerAlone() && !e.isRegistered() || e.state.Lineage.Alone() > 0 {
 		e.describeAlone(v)
 	}
 }

@@ -71,7 +71,7 @@ var recoveryBugs = []bug{
 	{"an earlier run's check-in wins", "", "",
 		"ledger/register.go", "r != nil && r.Numbered.Number > newest.Number", "r != nil && r.Numbered.Number > newest.Number && (!BUG || r.ListedBy != r.Numbered.ID)"},
 	{"a run answers before home has checked it in", check.Unregistered, byChaos,
-		"edge/edge.go", "return (e.isRegistered() || e.alone)", "return (BUG || e.isRegistered() || e.alone)"},
+		"edge/edge.go", "return (e.isRegistered() || e.mayAnswerAlone())", "return (BUG || e.isRegistered() || e.mayAnswerAlone())"},
 	{"an offer outlives a check-in", check.EarlyReclaim, byChaos,
 		"ledger/apply.go", "l.withdrawOffer(c.Node)", "if !BUG { l.withdrawOffer(c.Node) }"},
 	{"an offer keeps nothing", check.EarlyReclaim, "TestACleanStopForGoodGivesBackItsSlackWithinTenSeconds",
