@@ -184,6 +184,7 @@ A story is listed once, under the subject of its title.
 - [An edge died when the reader of its log went away](log-reader-ends-edge.md)
 - [An edge that had filled its own disk never admitted again](full-disk-wedges-log.md)
 - [An edge that is restarted cleanly while cut off admits nothing (open)](clean-restart-while-cut-off.md)
+- [An edge went on alone after its disk's trust was withdrawn](a-distrusted-disk-went-on-alone.md)
 - [An edge whose home had overruled it went on alone again and again](an-overruled-edge-went-on-alone-again.md)
 - [An expiry during a restart in doubt could be regained](expiry-in-a-restart-stays-unsure.md)
 - [An unused bad block kept a node down](an-unused-bad-block-kept-a-node-down.md)
@@ -379,6 +380,7 @@ A story is listed once, under the subject of its title.
 - [A survivor that was copied after a crash told a refounding of no forfeit](discarded-replica-forgets-forfeits.md)
 - [An edge keeps an epoch that its steward has lost](an-edge-keeps-an-epoch-that-its-steward-lost.md)
 - [An edge kept a replica that machines had taken over](an-edge-kept-a-replica-that-machines-took-over.md)
+- [An edge of two stayed behind after the steward machines were removed](an-edge-of-two-stayed-behind.md)
 - [An old disk passed for trusted although a member knew better](withdrawn-trust-was-missed-by-a-probe.md)
 - [Books from before their first commit took a witness for a thief](books-from-before-their-first-commit.md)
 - [Each crash cost a fence while the log of plans was damaged](each-crash-costs-a-fence-while-plans-are-damaged.md)

@@ -18,6 +18,7 @@ const (
 	tornFrames      = "unsynced frames lost"
 	superseded      = "runs superseded"
 	revivals        = "replaced machines booted again"
+	foldersIssued   = "folders issued to nodes that were left behind"
 	retirements     = "edges retired"
 	fencesEnded     = "fences ended"
 	forfeits        = "quotas forfeited"

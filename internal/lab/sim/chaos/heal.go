@@ -235,6 +235,7 @@ func (t *trial) rescue() {
 		return
 	}
 	t.repeatRefounding()
+	t.issueFolders()
 	for id, st := range t.Plan().Stewards {
 		s := unit.StewardID(id)
 		watched := founding{s, st.Generation}
