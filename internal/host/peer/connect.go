@@ -105,7 +105,7 @@ func (t *Transport) welcome(raw net.Conn, v *visitor, config *tls.Config) error 
 	}
 	v.proved()
 	r := roleMain
-	if c.isLane() {
+	if c.isLane {
 		r = roleLaneIn
 	}
 	t.linkFor(id, r).adopt(c)
@@ -171,10 +171,17 @@ func (t *Transport) handshake(raw net.Conn, v *visitor, config *tls.Config, slic
 		_ = quiet.Control(func(fd uintptr) { resendSoon(int(fd)) })
 	}
 	// One end of a lane is written within a step of its node. The other is read within one, and TLS may write as it reads.
-	if slices.Contains(config.NextProtos, asLane) || slices.Contains(paced.offered, asLane) {
+	isLane := slices.Contains(config.NextProtos, asLane) || slices.Contains(paced.offered, asLane)
+	if isLane || t.mayBePartner(secure) {
 		paced.spool = socket.NewSpool(quiet)
 	}
-	return &conn{tls: secure, socket: quiet, spool: paced.spool, dialled: dialled, in: newInbox(secure)}, nil
+	return &conn{tls: secure, socket: quiet, spool: paced.spool, isLane: isLane, dialled: dialled, in: newInbox(secure)}, nil
+}
+
+// mayBePartner is also true of a node beyond the plan, since a new standby may call before its edge has heard of it.
+func (t *Transport) mayBePartner(c *tls.Conn) bool {
+	id, err := pki.NodeOf(c.ConnectionState().PeerCertificates[0])
+	return err == nil && (t.isPartner(id) || int(id) >= len(t.plan.Load().Nodes))
 }
 
 // tune sets the options that only make failures quicker to see, so it reports no error.

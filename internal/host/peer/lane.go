@@ -95,21 +95,3 @@ func awaited(m wire.Message) bool {
 
 // nudge has the other node read its end of the lane at once.
 var nudge = parcel{class: classCall, body: []byte{byte(kindNudge)}, shared: true}
-
-// writeAtOnce writes a small body to a lane that has nothing queued, and reports whether it has. The caller holds l.mu.
-func (l *link) writeAtOnce(p parcel) bool {
-	if l.role != roleLaneOut || l.pumping || len(l.conns) == 0 || len(p.body) > pieceBytes {
-		return false
-	}
-	c := l.conns[len(l.conns)-1]
-	if !c.spool.Empty() {
-		return false
-	}
-	data := writeBuffers.Get().(*[]byte)
-	defer writeBuffers.Put(data)
-	*data = appendFrame((*data)[:0], shapeWhole, p.body)
-	if c.write(*data) != nil {
-		go l.drop(c)
-	}
-	return true
-}
