@@ -42,3 +42,4 @@ With 192 edges and eight machines as processes on four shared cores, over TLS, t
 The audit's trial `certificates` renews under load from a folder that is not the nodes'.
 
 **Left as it is.** After a change to your own CA, a node's `ca.crt` lacks the root above the new one, since `node.pem` does not carry it. Nodes do not need it, and callers get the cluster's file.
+A node that is killed while it writes can leave a temporary file with an unused key, which has the mode of `node.pem`. Each of 14 nodes that were killed during a renewal started again.

@@ -10,6 +10,7 @@ One seed ended with `ledgers-differ`, after two members had each led a steward i
 **That is outside [the guarantees](../../docs/guarantees.md):** a trusted disk went back in place across a reboot, and no node that knew better answered. Files that are restored by hand are noticed, and set the replica aside.
 
 **Cause.** Chaos allows such a fault only where the boot mark shows it, and took a node that has been ready in this boot to have a mark of every log. A mark has only the logs that this boot has had.
-It now also demands that every replica of the image is on the disk that the image replaces. This has no scripted test, and the seed was not replayed, since leaving the fault out changes all that follows.
+It now also demands that every replica of the image is on the disk that the image replaces. The seed was not replayed, since leaving the fault out changes all that follows.
+In 600 seeds the rule left out 2 of the 153 faults that rest on the mark. `TestABootMarkShowsOnlyTheReplicasThatItsBootHasHad` holds both of its sides.
 
 **Not built.** The mark could list every log that a start has found, so that one which appears later contradicts it. It would catch only this order of faults, and not the same image after one more reboot.

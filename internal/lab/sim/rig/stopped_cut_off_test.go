@@ -11,6 +11,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
 )
 
 func (c *outpost) stopAndExpect(open bool) {
@@ -64,6 +65,15 @@ func TestAnEdgeThatIsNotKnownToBeCutOffClosesItsLog(t *testing.T) {
 		"all others have been stopped": func(c *outpost, _, _ []unit.NodeID) {
 			for _, id := range c.Others(c.id) {
 				c.stop(id)
+			}
+		},
+		"their connections end long after that": func(c *outpost, _, backups []unit.NodeID) {
+			for _, id := range c.Others(c.id) {
+				c.stop(id)
+			}
+			c.Run(node.StopLimit + time.Second)
+			for _, id := range backups {
+				c.m.Do(func() { c.Node(c.id).Receive(id, &wire.HungUp{}) })
 			}
 		},
 	} {
