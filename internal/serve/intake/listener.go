@@ -92,7 +92,7 @@ func Listen(inner net.Listener, maxConnections int, strangers *Party, answers *s
 	}
 	l.rounds.looks, l.turns, l.calls = newTurns(nil, 1), newTurns(nil, 1), newTurns(nil, 1)
 	l.accepts, l.handshakes = newTurns(nil, acceptsInTurn), newTurns(answers, 1)
-	l.lobby.turns = newTurns(nil, lobbyIntake)
+	l.lobby.turns, l.lobby.clearing = newTurns(answers, lobbyIntake), newTurns(answers, lobbyClearing)
 	if failed != nil {
 		return nil, errors.Join(failed, l.Close())
 	}

@@ -15,17 +15,19 @@ import (
 // places, and while clients are giving up the newest go first. See journal/bugs/impatient-homes-kept-each-other-out.md.
 
 const (
-	lobbyShare    = 4                                   // The lobby holds one connection for so many places.
-	clearedInTurn = 8                                   // So many whose clients have gone are closed for each that is served.
-	lobbyIntake   = (clearedInTurn + 1) * acceptsInTurn // So many enter after each look at the network.
-	oldestEvery   = 4                                   // One in so many goes to the oldest all the same, since that may be a client that never gives up.
-	impatienceFor = time.Second                         // Clients count as giving up for so long after one has.
+	lobbyShare    = 4                       // The lobby holds one connection for so many places.
+	clearedInTurn = 8                       // So many whose clients have gone are closed for each that is served.
+	lobbyIntake   = 2 * (clearedInTurn + 1) // So many enter after each look at the network.
+	lobbyClearing = 2 * clearedInTurn       // And so many are closed.
+	oldestEvery   = 4                       // One in so many goes to the oldest all the same, since that may be a client that never gives up.
+	impatienceFor = time.Second             // Clients count as giving up for so long after one has.
 )
 
 // lobby is the connections that have been accepted, and have no place yet.
 type lobby struct {
 	door     sync.Mutex // It is held while a connection may have left the kernel's queue, and not be here yet.
 	turns    *socket.Slicer
+	clearing *socket.Slicer
 	seats    chan struct{} // It has a token for each that waits.
 	entered  chan struct{} // It has a token if one has entered since it was last found empty.
 	failures chan error
@@ -47,7 +49,11 @@ func newLobby(places int) lobby {
 // next waits for a connection, and returns the one whose turn it is.
 func (l *Listener) next() (*Conn, error) {
 	for {
-		if c, more := l.leaveLobby(); c != nil {
+		c, cleared, more := l.leaveLobby()
+		for range cleared {
+			l.lobby.clearing.Wait()
+		}
+		if c != nil {
 			return c, nil
 		} else if more {
 			l.accepts.Wait()
@@ -111,11 +117,10 @@ func (l *Listener) enterLobby() error {
 
 // leaveLobby returns nil if the lobby is empty, or if the next turn too must go to clearing it.
 // It serves the newest only while the newer half is still there, since those would otherwise be about to give up too.
-func (l *Listener) leaveLobby() (_ *Conn, more bool) {
+func (l *Listener) leaveLobby() (_ *Conn, cleared int, more bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	b, now := &l.lobby, sinceStart()
-	cleared := 0
 	for ; cleared < clearedInTurn && len(b.waiting) > 1 && b.waiting[0].abandoned(); cleared++ {
 		b.take(0).discard()
 		b.impatientUntil = now + impatienceFor
@@ -123,7 +128,7 @@ func (l *Listener) leaveLobby() (_ *Conn, more bool) {
 	next, newest := 0, len(b.waiting)-1
 	switch {
 	case newest < 0, cleared == clearedInTurn && b.waiting[newest/2].abandoned():
-		return nil, newest >= 0
+		return nil, cleared, newest >= 0
 	case cleared == clearedInTurn, now < b.impatientUntil && b.passedOver < oldestEvery-1:
 		next, b.passedOver = newest, b.passedOver+1
 	default:
@@ -131,7 +136,7 @@ func (l *Listener) leaveLobby() (_ *Conn, more bool) {
 	}
 	c := b.take(next)
 	c.opened = now
-	return c, newest > 0
+	return c, cleared, newest > 0
 }
 
 // take removes the oldest or the newest.
