@@ -34,4 +34,19 @@ The design was chosen by single runs on four cores of a busy machine. In the fir
 **The last row is no better, and may be worse.** The crowd is then too slow to finish a handshake in the time that the lobby leaves it, which is about a tenth of a second. Homes that are that far away would fare the same.
 The steady caller's p99 was 29 ms in the first row, for 15 before. We did not find out how much of that is the lobby, and how much the homes that now get in. With the first lobby, `storm` admitted 1,400 and 1,542 a second, for 1,307 and 1,595.
 
+## The lobby's pace
+
+Much of the steady caller's loss was the lobby's own work. It took in 36 connections and closed up to 32 between two looks at the network, and unlike the handshakes it did not stand aside for a sync.
+These are three runs each of the same benchmark on the quiet machine. Every home got in each time.
+
+| Taken in and closed for each look | Stands aside | The steady caller's p99, ms | The p99 of the time until a home was in, s |
+| --- | --- | --- | --- |
+| 36 and 32, as above | No | 16.9, 18.6, 12.0 | 14.0, 10.8, 9.4 |
+| 9 and 8 | No | 10.6, 11.4, 10.1 | 11.4, 10.2, 9.6 |
+| 9 and 8 | Yes | 8.5, 16.2, 9.2 | 10.4, 13.0, 9.8 |
+| **18 and 16, which is chosen** | Yes | 10.5, 9.9, 10.4 | 9.6, 9.6, 9.4 |
+
+The host took time from some of the runs, among them the slowest of the first and third rows. In the measured builds the wait for a turn came after the next connection was handed on, and it now comes before. That form and the other crowds were not timed again.
+**The p99 is still about 3 ms worse than when the homes stayed out, and twice the promise.**
+
 **Tests.** `TestWhileClientsGiveUpTheNewestGoFirst` replaces the known issue's, and `TestPatientClientsAreServedInOrder` holds the other side.
