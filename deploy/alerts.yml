@@ -8,7 +8,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} does not answer, so its clients cannot reserve."
+          summary: "{{ $labels.instance }} does not answer, so its clients cannot reserve unless it is half of a pair."
 
       - alert: HeadroomEdgeNotReady
         expr: headroom_ready == 0

@@ -12,7 +12,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: a, severity: critical}
-            exp_annotations: {summary: "a does not answer, so its clients cannot reserve."}
+            exp_annotations: {summary: "a does not answer, so its clients cannot reserve unless it is half of a pair."}
 
   - name: "HeadroomEdgeNotReady: b has only just restarted"
     interval: 1m

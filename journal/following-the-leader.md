@@ -127,3 +127,40 @@ Six of them first ran two at a time, on four cores of a machine with a load aver
   The check had looked for a cause of a takeover only in the 2 s before the claim was heard. It now looks from the half's own last word that it did not lead, which comes every 100 ms. A half that answers and then denies the lead is still caught.
 
 Then all seven ran one at a time on 8d77115e, with another seed. None had a violation or a settled false reject. The disk was too slow for their p99 to be judged.
+
+## A second reading
+
+A model tester ran pairs in network namespaces over TLS, under callers who went directly and through a gateway, and an export. It compared their record with the edge's listing and events after each step.
+The steps were an operator's: adding and removing a standby beside 300,000 reservations, pulled cables, cuts, copied, swapped and old folders, full disks, new addresses, revoked certificates, a refounding and an upgrade from 0.8.0.
+Wherever the edge could be listed, nothing was lost or revived, and no event was missing, repeated or out of order. Catching up left a gap of at most 90 ms between admits, against 49 ms before it, on a busy machine.
+It found a [full disk](standby.md#the-shape) that stopped admits, and the following.
+
+### The open question was not free
+
+"One idle call and no traffic" held only for a few clients. Each of these made one Reserve at a lone edge, and was then idle. The figures are the edge's CPU time in the next 30 s and its memory, from one run each.
+
+| Clients | Before standbys | With the open question | Now |
+| --- | --- | --- | --- |
+| 3,000 | 0.43 s, 101 MiB | 1.68 s, 128 MiB | 0.66 s, 115 MiB |
+| 1,500, at an edge with room for 1,000 connections | 0.19 s, 63 MiB | **24.9 s**, 105 MiB | 0.29 s, 72 MiB |
+
+An edge that is full closes its idlest connection. The question then dialled again, which closed another's, over a thousand times a second. Now a line does not come back to a lone edge until its next call.
+It comes back once to each half of a pair, which may have restarted, so that an idle client still hears of both takeovers of an upgrade. And an edge holds only about 2,300 such questions, so the other clients had asked every 2 s. They now do so every 30 s.
+
+What is left is about 5 kB at the edge for each question that it holds, and 15 kB in the client. So **a lone edge still pays something**.
+To pay nothing, a pair would have to name its standby in every answer. An idle client would then not hear of a new one, and every call would have to read that field. That was not built.
+
+### The clean stop that "refused 4"
+
+The inference was right, and the test was wrong. With a kill at once after each of nine clean stops, the old rule charged the stops 78 calls. All were sent in the last 5.3 ms before the kill, failed after it, and had no answer from any node.
+With 54 clean stops in a row, where no call can be charged to another kind of fault, none of 1.2 million was refused. The new rule had also spared a call that a node refused just after the next fault began, and no longer does.
+
+### What the audit could miss
+
+| It passed | Now |
+| --- | --- |
+| A deposed leader that confirmed between the other half's first answer and the moment when its claim was heard. That was 2.9 s under the starved load. | A reign begins with its first answer. |
+| A leader that said `NOT_LEADER` with no fault about, unless the call was an id's first. As `unavailable` that had been a violation. | It is one again. |
+| A call of any length at the sound half, while the other had a fault. | It may wait only for the takeover, unless a second fault overlaps. |
+
+Each has a record that the earlier checks passed. One excuse is still wider than it need be: any fault of a half allows 3 s for a check-in, although that of the half which stands by needs none.

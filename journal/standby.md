@@ -28,6 +28,10 @@ Silence is counted in beats of the listener and not in time, so a machine that w
 A leader whose disk stalls falls silent, so that its standby takes over. At first it did so once the disk counted as stalled, after 2 s, and service returned after 2.5 s.
 It now sends no beat whenever the standby has a frame that its own disk has yet to sync. That needs no new message or time-out, and a disk that both share, and that is slow for both, costs no takeover any sooner.
 
+A leader whose disk is only *full* does not stall. It keeps room for its own compaction, and refuses new reservations. A model tester filled a leader's disk with other files, and the edge refused them for the 18 s until the files were deleted, beside an empty standby.
+The standby now says at each beat whether its disk is too crowded to lead, and a leader that must refuse closes its run if it is not. The standby asks for a little more space than the leader needs, so two full disks do not pass the lead around.
+On real processes the longest gap between admits was then 69 ms and 359 ms, in two tries. The longer is when the full disk stalls as it follows, and the new leader drops it. The simulator's disks have no size, so chaos does not exercise this.
+
 ## What the obvious rules miss
 
 Most of these have a switch in the [model](../verify/model/README.md#standby) that shows them.
@@ -159,4 +163,4 @@ So it pays 1 to 2% of the core's instructions, and no byte, message or sync. Wha
 - A leader that dies while unpaired is waited for, as any edge is. If an operator gives it up, the standby breaks.
 - A site that is cut off stops if it then loses either machine, or if the leader reboots, or the standby on an untrusted disk.
 - A deposed process reads its whole log again before it follows, and is refilled if it had written a frame that the other lacks.
-- Two running machines with one standby's id disturb the pairing until one is stopped. Each may cost a takeover.
+- Two running machines with one standby's id disturb the pairing until one is stopped. If one takes over, the other finds its own id among the holders and its log behind. That looks just like an old disk, so it breaks, and the first exits.
