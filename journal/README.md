@@ -268,6 +268,7 @@ An entry that is **superseded** describes a design that is gone. One that is **p
 - [Auditing calls, pieces and groups that never renew](audit-of-calls-and-groups.md)
 - [The cases on real processes, after the rebuild of recovery](the-cases-after-the-rebuild.md)
 - [Tests that failed by chance](flaky-tests.md)
+- [Limits and bugs](limits-and-bugs.md)
 - [What became of the 81 known issues](fate-of-the-known-issues.md)
 - [What became of the limits that the fifth release admitted](state-of-the-admitted-limits.md): **superseded** by [What became of the 81 known issues](fate-of-the-known-issues.md)
 - [Attacking the recovery rules in Spin](recovery-model.md): **partly superseded** by [Modelling continue or break](continue-or-break-models.md)

@@ -13,6 +13,6 @@ The tests altered copies, and never tagged them again.
 Dropping the key at once lost reservations: an edge that was cut off from home shipped under new tags, and its next start called both copies forged.
 
 **Cost.** Two fields of the key, an entry in the boot mark, and one compaction of each log at `finish-upgrade`. Nothing is added to a decision. Speed was not measured.
-In an upgraded cluster, a copy or events that claim to be older than the new key still need no tag. That is a [known issue](../../docs/known-issues.md#credentials).
+In an upgraded cluster, a copy or events that claim to be older than the new key still need no tag. That is a [known issue](../../docs/known-issues.md#thieves-and-hostile-callers).
 
 **Tests.** `TestNoCopyHoldsTheSecretThatItIsCheckedWith`, `TestAResumedRunsCopiesAreGoodAtEachStepOfAChangeOfKey`.

@@ -41,7 +41,7 @@ func scriptOf(t *testing.T, name string) string {
 			return found[0]
 		}
 	}
-	t.Fatalf("%s names %s, but there is no such case", page, name)
+	t.Fatalf("%s names %s, but there is no such case", eitherPage, name)
 	return ""
 }
 
@@ -81,7 +81,7 @@ func TestKnownIssuesStillShow(t *testing.T) {
 			case !slices.Contains(certain, name):
 				t.Skip("the bug did not show in this run")
 			case last == held:
-				t.Errorf("the bug has gone, so take it out of %s", page)
+				t.Errorf("the bug has gone, so take it out of %s", eitherPage)
 			default:
 				t.Error("the run proved nothing")
 			}
