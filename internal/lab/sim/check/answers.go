@@ -129,7 +129,9 @@ func (r *reservation) onFormerLink(p *plan.Plan) bool {
 
 func sameTerms(a, b *op) bool {
 	x, y := a.Request, b.Request
-	x.Wait, y.Wait, x.Made, y.Made = 0, 0, 0, 0
+	for _, r := range []*call.Request{&x, &y} {
+		r.Wait, r.Selective, r.Made = 0, false, 0
+	}
 	return reflect.DeepEqual(x, y)
 }
 

@@ -2,7 +2,6 @@ package check
 
 import (
 	"cmp"
-	"reflect"
 	"slices"
 
 	"headroom/internal/core/call"
@@ -46,12 +45,6 @@ func (o *op) bars(later *op) bool {
 	return o != nil && (later.Sequence < o.Sequence || later.Sequence == o.Sequence && o.Op == call.Release && later.Op == call.Ensure)
 }
 
-func sameWish(a, b *op) bool {
-	x, y := a.Request, b.Request
-	x.Wait, y.Wait = 0, 0
-	return reflect.DeepEqual(x, y)
-}
-
 // everOffered reports whether some incarnation has taken such a request for o's id.
 func (o *op) everOffered(such func(*op) bool) bool {
 	return slices.ContainsFunc(o.edge.incarnations, func(in *incarnation) bool {
@@ -75,7 +68,7 @@ func (c *Checker) ensured(o *op, a *call.Answer) (settled bool) {
 		c.standing(o, a)
 	case call.Exists:
 		differs := func(other *op) bool {
-			return other.Op == call.Ensure && (other.Sequence == o.Sequence && !sameWish(other, o) || other.Class != o.Class || other.Owner != o.Owner)
+			return other.Op == call.Ensure && (other.Sequence == o.Sequence && !sameTerms(other, o) || other.Class != o.Class || other.Owner != o.Owner)
 		}
 		if !o.everOffered(differs) {
 			c.Fail(RepeatDiffers, "n%d refuses sequence %d of %s: %s", o.edge.id, o.Sequence, r.id, a.Cause)
@@ -93,7 +86,7 @@ func (c *Checker) tookWish(o *op, a *call.Answer, bound *op) {
 	switch {
 	case bound.bars(o):
 		c.Fail(Undone, "n%d weighs sequence %d of %s after %d", o.edge.id, o.Sequence, r.id, bound.Sequence)
-	case bound != nil && bound.Sequence == o.Sequence && !sameWish(bound, o):
+	case bound != nil && bound.Sequence == o.Sequence && !sameTerms(bound, o):
 		c.Fail(RepeatDiffers, "n%d weighs sequence %d of %s again with other terms", o.edge.id, o.Sequence, r.id)
 	}
 	o.void, o.renews = false, a.Outcome == call.OK
