@@ -164,3 +164,17 @@ With 54 clean stops in a row, where no call can be charged to another kind of fa
 | A call of any length at the sound half, while the other had a fault. | It may wait only for the takeover, unless a second fault overlaps. |
 
 Each has a record that the earlier checks passed. One excuse is still wider than it need be: any fault of a half allows 3 s for a check-in, although that of the half which stands by needs none.
+
+Three of the trials were then run on four cores of a machine with a load average of 75, and gave no wrong answer. One stop took 314 ms, and seven edges each had a call of just over a second, four of them edges without a standby. The earlier checks give the same verdicts on those records.
+
+### Which tests of the doors can fail
+
+Ten faults were planted in the product. The tests caught a standby that passes `/healthz`, a client that stays with the lower claim, an edge that does not tell of its new standby, a wrong name in TLS, and two wrong lines of `status`.
+They had missed the other four, and now have cases for them.
+
+| Planted | Why it was missed |
+| --- | --- |
+| A standby is retired while it has the only log. | The test retired only one that had long handed back. |
+| A new leader does not hold requests until it has checked in. | Every request had a `wait`, and the only link's steward was the edge's home. |
+| An old leader exits at once. | The few callers had all left it by then. |
+| A forfeit asks only the edge's own node whether it runs. | The command looks for both halves first. The stewards still refuse while they hear the edge. |

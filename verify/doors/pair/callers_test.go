@@ -62,7 +62,7 @@ func inJSON(url string) way {
 
 const overRx = "rx"
 
-func (n *network) ways() map[string]way {
+func (n *network) startRx() (*rig.Gateway, *rxpeer.Peer) {
 	t, rx := n.t, rig.FreeAddress(n.t)
 	gateway := n.StartGateway("--rx", rx, "--rx-host", "gateway.example.net", "--rx-peer", "pcscf.example.net=127.0.0.0/8")
 	n.gateway = gateway.URL
@@ -72,6 +72,12 @@ func (n *network) ways() map[string]way {
 	t.Cleanup(peer.Close)
 	_, err = peer.Ask(peer.CER(rxpeer.Rx))
 	rig.Check(t, err)
+	return gateway, peer
+}
+
+func (n *network) ways() map[string]way {
+	t := n.t
+	gateway, peer := n.startRx()
 	fleet, err := client.NewFleet(t.Context(), []string{n.API("e1")}, client.FleetOptions{})
 	rig.Check(t, err)
 	t.Cleanup(func() { rig.Check(t, fleet.Close()) })
@@ -216,6 +222,36 @@ func TestEveryCallerLeavesALeaderThatDiesInSilence(t *testing.T) {
 	}
 	n.paired()
 	n.check(tr)
+}
+
+func TestRxAbortsACallThatIsStrandedAfterATakeover(t *testing.T) {
+	n := start(t, topology)
+	n.reserve("first")
+	_, peer := n.startRx()
+	rig.Eventually(t, func() error {
+		a, err := peer.Ask(peer.AAR("call", rxpeer.Subscriber(subscriber), rxpeer.Media(1, 1, 1)))
+		if err != nil {
+			return err
+		}
+		return rig.Unless(a.Code() == diam.Success, "%d %s", a.Code(), a.Why())
+	})
+	leader := n.paired()
+	n.Do(workload.Pause, leader)
+	defer n.Do(workload.Resume, leader)
+	n.leads(other[leader])
+	n.Headroom("link-down", "l")
+	for hung := time.After(rig.Hung); ; {
+		select {
+		case request := <-peer.Requests:
+			rig.Check(t, rig.Unless(request != nil, "the gateway has hung up"))
+			rig.Check(t, peer.Reply(request, diam.Success))
+			if request.Header.CommandCode == diam.AbortSession {
+				return
+			}
+		case <-hung:
+			t.Fatal("the call was not aborted")
+		}
+	}
 }
 
 // awaitRelease fails if the events up to that of a release skip or repeat any.

@@ -2,9 +2,13 @@ package pair
 
 import (
 	"errors"
+	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/host/pki"
 	"headroom/internal/lab/workload"
 	"headroom/verify/doors/rig"
 )
@@ -38,6 +42,15 @@ func (n *network) endsFenceOnlyForGood() {
 	out, err := rig.Run(rig.Binary, "fence", "end", own, "--yes", "--dir", n.Dir)
 	rig.Check(n.t, rig.Unless(err != nil && strings.Contains(out, "--never-again"), "within the lease, 'fence end' says:\n%s", out))
 	n.says("have ended", "fence", "end", own, "--yes", "--never-again")
+}
+
+// refusesForfeit asks through the API, since the command first looks for a half that runs by itself.
+func (n *network) refusesForfeit() {
+	n.t.Helper()
+	admin, err := pki.LoadCredential(filepath.Join(n.Dir, "admin.json"))
+	rig.Check(n.t, err)
+	text, _ := fetchWith(n.t.Context(), http.MethodPost, n.API("e1")+v1.AdminService_Forfeit_FullMethodName, `{"edge":"e0"}`, "Authorization", "Bearer "+admin.Token)
+	rig.Check(n.t, rig.Unless(strings.Contains(text, `" is running`), "a forfeit gives %s", text))
 }
 
 func TestOperatorsSeeAnEdgeThatHasLostItsPair(t *testing.T) {
@@ -100,6 +113,7 @@ func TestAHalfThatWasLeftBehindWaitsUntilTheOtherIsGivenUp(t *testing.T) {
 			if out, err := rig.Run(rig.Binary, "fence", "end", own, "--yes", "--dir", n.Dir); err == nil {
 				t.Fatalf("the quota of an edge was freed while one of its halves ran:\n%s", out)
 			}
+			n.refusesForfeit()
 			n.says("The wait is over for "+behind, "attest", own, "--yes")
 			n.endsFenceOnlyForGood() // The other half has led alone, so it may boot and go on.
 			n.leads(behind)

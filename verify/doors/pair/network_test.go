@@ -120,11 +120,15 @@ func reserveInJSON(ctx context.Context, url, id string) error {
 }
 
 func fetch(ctx context.Context, method, url, body string) (string, error) {
+	return fetchWith(ctx, method, url, body, api.SubscriberHeader, subscriber)
+}
+
+func fetchWith(ctx context.Context, method, url, body, header, value string) (string, error) {
 	r, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
 	if err != nil {
 		return "", err
 	}
-	r.Header = http.Header{"Content-Type": {"application/json"}, api.SubscriberHeader: {subscriber}}
+	r.Header = http.Header{"Content-Type": {"application/json"}, header: {value}}
 	answer, err := http.DefaultClient.Do(r)
 	if err != nil {
 		return "", err
