@@ -2,8 +2,10 @@ package check
 
 import (
 	"slices"
+	"sync"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
 )
 
 // listing is a List in progress, page by page, within one process.
@@ -62,10 +64,11 @@ func (l *listing) covers(r *reservation) bool {
 
 // leftOut takes a listing as the edge's word that its log has nothing else live, and one that is complete as its word that no tail has.
 func (c *Checker) leftOut(o *op, l *listing) {
+	now := sync.OnceValue(func() unit.Time { return o.process.node.Edge().Clock.Now }) // Each view counts against the node's step.
 	for _, r := range o.in.order {
 		switch {
 		case l.seen[r.id] || !l.covers(r):
-		case l.incomplete && r.claim.expires <= o.process.node.Edge().Clock.Now:
+		case l.incomplete && r.claim.expires <= now():
 			// It may be overdue, of which the edge says neither that it is live nor that it has ended.
 			c.missing(o, r, "is left out of a listing")
 		default:
