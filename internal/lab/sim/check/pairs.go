@@ -105,6 +105,7 @@ func (c *Checker) followPair(p *process) {
 	p.settleReadings()
 	own, theirs := p.view.Pair, c.View(other)
 	switch paired := own != nil && own.Paired; {
+	case p.overtaken(): // It can leave nobody behind, and its successor would keep the excuse for as long as that leads.
 	case p.decided() && !paired:
 		c.ExcuseOn(other)
 		c.excuseOthers(p) // A replaced machine may have been the one that was paired.
