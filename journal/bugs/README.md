@@ -460,6 +460,7 @@ A story is listed once, under the subject of its title.
 - [A neighbour's slow reply passed for time gained](a-neighbours-slow-reply-passed-for-time-gained.md)
 - [A peer that had just been ahead could not show a freeze](a-peer-that-was-ahead-hid-a-freeze.md)
 - [A process that took a second log freed room early](a-second-log-freed-room-early.md)
+- [The end of a compaction waited for the standby](a-trim-waited-for-the-standby.md)
 - [A reboot with a wrong clock barred reads and releases](reboot-with-a-wrong-clock.md)
 - [A slewed clock ended renewed sessions](slewed-clock-ends-renewed-sessions.md)
 - [A slewed clock kept Done open past the expiry](slewed-clock-keeps-done-open-past-the-expiry.md)

@@ -45,9 +45,9 @@ func (l *Frames) ship(frames int) {
 	}
 }
 
-// trimming reports whether the last frame in flight ends a compaction.
+// trimming reports whether the end of a compaction has yet to go to the backups. A leader writes on while that waits for its standby.
 func (l *Frames) trimming() bool {
-	return len(l.inFlight) > l.shipped && l.inFlight[len(l.inFlight)-1].Frame.Trim
+	return len(l.inFlight) > l.shipped && l.inFlight[l.shipped].End.Pos <= l.trimmedAt
 }
 
 func (l *Frames) Stalled() bool { return l.PlanStalled() || l.logStalled() || l.OutOfSpace() }
@@ -108,6 +108,7 @@ func (l *Frames) writeFrame(now unit.Mono, compacting bool) {
 	l.inFlight = append(l.inFlight, flight{wire.Part{End: end, Frame: f}, l.Records.History.Next})
 	l.mirror(wire.Part{End: end, Frame: f})
 	if trim { // The log is shorter from here on, and what it has of a copy's size must go by that.
+		l.trimmedAt = end.Pos
 		l.MeasureSpace()
 	}
 }

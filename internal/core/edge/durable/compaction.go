@@ -103,16 +103,17 @@ func (l *Frames) planCompaction(now unit.Mono) {
 	tooLong := func() bool { return s.logBytes > min(6*worth, l.Records.LogRoom(l.Sums()))+4*events+2*slackBytes }
 	hurry := s.wanted || l.Shipper.NeedsTrim() || !l.closing.begun && (l.Mirror != nil && l.Mirror.NeedsTrim() || tooLong() || l.pressed()) // A close waits for whatever is hurried.
 	s.hurried = s.phase != resting && (s.hurried || hurry)
-	trimming := l.trimming()
 	switch {
 	case l.Log.Pending() > 0, s.resumed(), !l.baseFits():
 		return
 	case s.wanted:
-	case s.hurried, trimming:
+	case s.hurried:
+		return
+	case l.Mirror != nil && !l.closing.begun && l.Mirror.NeedsBase(): // No close waits for a standby that is behind, but the last trim may.
+		hurry = true
+	case l.trimming():
 		return
 	case !s.last && l.Shipper.NeedsBase(now):
-		hurry = true
-	case l.Mirror != nil && !l.closing.begun && l.Mirror.NeedsBase(): // No close waits for a standby that is behind.
 		hurry = true
 	case s.phase != resting, !hurry && (l.closing.begun || s.logBytes < 2*worth+events+slackBytes):
 		return

@@ -51,10 +51,11 @@ type Mirror interface {
 type Frames struct {
 	Config
 	synced       unit.Mark
-	syncedEvents uint64    // The log has synced the events before this one.
-	inFlight     []flight  // These frames are not yet synced.
-	shipped      int       // So many of them have gone to the backups all the same.
-	wroteAt      unit.Mono // The last frame was written then.
+	syncedEvents uint64        // The log has synced the events before this one.
+	inFlight     []flight      // These frames are not yet synced.
+	shipped      int           // So many of them have gone to the backups all the same.
+	wroteAt      unit.Mono     // The last frame was written then.
+	trimmedAt    unit.Position // The last compaction of this process ended with this frame.
 	compaction   compaction
 	space        disk.Space
 	Shipper      *backup.Shipper
