@@ -73,6 +73,27 @@ A seed replays only on its own commit.
 The sweep ran 10,915 fresh seeds with pairs from 400,004,000 on, with 31,618 takeovers, and the aim was 20,000 with no failure. It followed the fixes through nine builds, and 23 seeds failed. A batch that was cut short added one more.
 Each is in the table. We traced one or two of each row, and put the others there by their message and by the fix that ended them. The last 1,420 passed, but only 479 of those came after the last fix of the product.
 
+## A second reading
+
+A model tester read the core and these checks, and followed up six seeds that had failed with a pair forced on every seed.
+
+| Seed | Violation | Whose | Cause |
+| --- | --- | --- | --- |
+| 410001323 | `ledgers-differ` | Chaos | [The boot mark knew no such replica](bugs/the-boot-mark-knew-no-such-replica.md). |
+| 410006233 | `early-reclaim` | Product | [A fast leader's deadline was not renewed](bugs/a-fast-leaders-deadline-was-not-renewed.md). |
+| 410001067 | `trespass` | Checker | It looked for a standby's paths in plans from before that was added. |
+| 410003165 | `wrong-way` | Product | A request in the step that brought a plan was weighed against the last plan's forecasts. |
+| 410021014 | `undone` | Checker | A paused leader's late answer, as above. |
+| 410002495 | `long-step` | Checker | It took a view of the edge for each id that a listing left out, and views count against the node's step. |
+
+All that leaves a leader goes by one position, that of the last frame on both disks, so running ahead needed no new rule. It did break [one about compactions](bugs/a-trim-waited-for-the-standby.md).
+Chaos now has a plot in which a leader fails with many releases that its standby lacks. With that plot at eight times its weight, and a pair in every seed, 1,200 seeds from 530,000,000 on passed.
+
+One excuse could last a whole run. A deposed leader that woke unpaired excused a break of its successor, for as long as that led. It no longer does.
+Another stays: a standby is excused from when its leader *asks* to go on alone, since the checker does not see home's answer. A break then still needs an excuse for the leader too.
+
+The story of a stranded reservation passed with all claims taken out of the product, since its newcomer gave up after one `quota on its way`. It now waits.
+
 ## False rejects
 
 These are single simulated runs of `faults`, with no standby and with one at every edge. The halves are 50 to 100 µs apart.

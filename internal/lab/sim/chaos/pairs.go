@@ -29,6 +29,7 @@ func HasPairs(seed uint64) bool { return seed%4 == 3 && !drawFocus(randOf(seed))
 var pairPlots = []fault{
 	{"death of a pair's leader", 4, trusted, (*trial).killLeader},
 	{"pause of one half in mid-step", 3, trusted, (*trial).pauseHalf},
+	{"leader that runs ahead", 3, trusted, (*trial).runAhead},
 	{"cut between the halves", 3, trusted, (*trial).cutBetweenHalves},
 	{"site cut off", 2, trusted, (*trial).cutSiteOff},
 	{"site that loses power", 1, trusted, (*trial).blackSiteOut},
@@ -151,6 +152,39 @@ func (t *trial) killLeader() bool {
 		t.later(t.between(time.Millisecond, time.Second), func() { t.takeDown(other, t.moment()) })
 	}
 	t.later(t.between(50*time.Millisecond, time.Second), func() { t.audit(other) })
+	return true
+}
+
+// runAhead holds a standby back for less time than its leader waits for it. The leader writes releases meanwhile, which
+// would leave it slack to hand back, and then fails with many frames that only its own disk has.
+func (t *trial) runAhead() bool {
+	leader, other, paired := t.hotPair()
+	if !paired || other.Disk.Health() != world.Healthy {
+		return false
+	}
+	behind := t.between(20*time.Millisecond, 350*time.Millisecond)
+	if t.chance(0.5) {
+		t.saw(partitioned)
+		t.later(behind+t.moment(), t.Cut([]unit.NodeID{leader.ID}, []unit.NodeID{other.ID}))
+	} else {
+		t.saw(diskStalled)
+		other.Disk.SetHealth(pick(t.rand, world.Stalled, world.Full))
+		t.later(behind+t.moment(), func() {
+			if t.chance(0.5) {
+				t.takeDown(other, t.moment())
+			}
+			other.Disk.SetHealth(world.Healthy)
+		})
+	}
+	for _, r := range t.states[leader].recent {
+		t.later(t.between(time.Microsecond, behind), func() { t.AskOn(leader, request{Op: call.Release, ID: r.ID}, nil) })
+	}
+	t.later(behind, func() {
+		if !t.chance(0.2) || !t.stopThen(leader, func() {}) {
+			t.takeDown(leader, pick(t.rand, t.moment(), t.spell()))
+		}
+	})
+	t.later(behind+time.Second, func() { t.audit(other) })
 	return true
 }
 

@@ -10,6 +10,8 @@ var pairBugs = []bug{
 		"edge/pair/leader.go", "l.has == log.Synced()", "(BUG || l.has == log.Synced())"},
 	{"a standby calls synced what it has only written", check.Unmirrored, byPairs,
 		"edge/pair/standby.go", "return s.has, s.synced", "if BUG { return s.has, s.has }; return s.has, s.synced"},
+	{"a leader returns what its standby has yet to free", check.UnbackedQuota, "TestALeaderThatRunsAheadLetsNothingOutThatItsStandbyLacks",
+		"commitlog/commitlog.go", "LastFree() unit.Position {", "LastFree() unit.Position {\nif BUG && l.Mirrored() { return l.saved }"},
 	{"a read needs no word from the standby", check.Usurper, "TestALeaderThatIsCutOffFromAllDoesNotEvenRead",
 		"commitlog/commitlog.go", "if l.Mirrored() {", "if !BUG && l.Mirrored() {"},
 	{"a rejection needs no word from the standby", check.Usurper, "TestALeaderThatIsCutOffFromAllDoesNotEvenRead",

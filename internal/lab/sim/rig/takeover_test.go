@@ -71,7 +71,7 @@ func TestATakeoverKeepsToTheLongAllowance(t *testing.T) {
 	})
 }
 
-// The lesser class asks from the first moment of the new run, and room for the stranded one comes free just then.
+// A newcomer waits for quota from the first moment of the new run, and room for the stranded one comes free just then.
 func TestATakeoverLetsNoNewcomerOvertakeAStrandedReservation(t *testing.T) {
 	scriptOn(t, withStandby(evenlyRanked), 3, func(s *stage) {
 		c := pairOn(s)
@@ -85,7 +85,7 @@ func TestATakeoverLetsNoNewcomerOvertakeAStrandedReservation(t *testing.T) {
 		c.own.HangUp()
 		s.Await(promptTakeover, tick/10, func() bool { return !s.Node(c.standby.ID).TakingOver() && s.ready(c.standby.ID)() })
 		newcomer := s.request("side", 5*unit.Gbps, time.Hour)
-		newcomer.Class = "tv"
+		newcomer.Class, newcomer.Wait = "tv", time.Second
 		s.AskOn(c.standby, call.Request{Op: call.Release, ID: blocking.ID}, func(*call.Answer) {})
 		s.AskOn(c.standby, newcomer, func(*call.Answer) {})
 		s.within(3*time.Second, "it moves", func() bool { return !s.get(pairedEdge, feed.ID).Reservation.Stranded })
