@@ -266,6 +266,7 @@ A story is listed once, under the subject of its title.
 - [Refilling one backup kept new admits from the other](refill-delays-new-admits.md)
 - [Refills filled a backup's line, and its own receipts and chunks waited behind them](refills-fill-the-line.md)
 - [`retire` took one unanswered question for a death](retire-forgets-last-copy.md)
+- [The end of a compaction waited for the standby](a-trim-waited-for-the-standby.md)
 - [The backups of an edge with a full disk exited with 0](the-backups-of-a-full-edge-exited-with-0.md)
 - [The draining backup's stale copy undid a `fence end`](the-draining-backups-copy-undid-a-fence-end.md)
 - [What reached a backup during a fetch was written over unread](copy-grows-during-fetch.md)
@@ -460,7 +461,6 @@ A story is listed once, under the subject of its title.
 - [A neighbour's slow reply passed for time gained](a-neighbours-slow-reply-passed-for-time-gained.md)
 - [A peer that had just been ahead could not show a freeze](a-peer-that-was-ahead-hid-a-freeze.md)
 - [A process that took a second log freed room early](a-second-log-freed-room-early.md)
-- [The end of a compaction waited for the standby](a-trim-waited-for-the-standby.md)
 - [A reboot with a wrong clock barred reads and releases](reboot-with-a-wrong-clock.md)
 - [A slewed clock ended renewed sessions](slewed-clock-ends-renewed-sessions.md)
 - [A slewed clock kept Done open past the expiry](slewed-clock-keeps-done-open-past-the-expiry.md)
