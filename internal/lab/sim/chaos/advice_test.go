@@ -8,6 +8,7 @@ func TestAdviceChangesNothingButTheFlag(t *testing.T) {
 	for _, seed := range []uint64{0, 1, 2, 7, 8, 9, 14, 15, 16, 21, 22, 23} {
 		with, without := newTrial(seed, nil), newAdvisedTrial(seed, nil, nil)
 		for _, run := range []*trial{with, without} {
+			run.sizeless = true // A plan with the flag is a few bytes longer.
 			if violation := run.Play(run.script); violation != nil {
 				t.Fatalf("seed %d: %v", seed, violation)
 			}

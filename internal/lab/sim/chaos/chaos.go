@@ -56,6 +56,7 @@ type trial struct {
 	pairs    bool    // see pairs.go
 	trusting float64 // the share of the edges whose disks are trusted as a rule
 	brisk    bool    // faults are mostly short
+	sizeless bool    // no line is narrowed, so no message takes longer for its size
 	calm     bool    // the faults are over
 	quiet    bool    // so is the load
 

@@ -15,7 +15,9 @@ func (t *trial) narrowLine() bool {
 
 func (t *trial) narrow(m *world.Machine, d time.Duration) {
 	for _, l := range pick(t.rand, []*world.Line{&m.In}, []*world.Line{&m.Out}, []*world.Line{&m.In, &m.Out}) {
-		l.BytesPerSecond = pick(t.rand, 3_000, 10_000, 30_000, 100_000)
+		if width := pick(t.rand, 3_000, 10_000, 30_000, 100_000); !t.sizeless {
+			l.BytesPerSecond = width
+		}
 		t.later(d, func() { m.Widen(l) })
 	}
 	t.Logf("%v has a line of %d bytes a second in and %d out", m, m.In.BytesPerSecond, m.Out.BytesPerSecond)
