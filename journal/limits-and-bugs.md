@@ -4,7 +4,7 @@
 Many rows leaned on the one above ("The same.", "Such a key"), and a model that reviewed the manual could not decode some of them. It also judged that about 70 rows were only a few assumptions, said many times.
 
 **Decision.** There are two pages. [Limits](../docs/limits.md) states each of 10 assumptions and 8 costs of the design once. [Known issues](../docs/known-issues.md) has the bugs, ranked, in 60 rows.
-Of the old rows, 82 became limits, 78 stayed bugs, and 2 were split between the pages.
+Of the old rows, 82 became limits, 78 stayed bugs, and 2 were split between the pages. [A second reading](#a-second-reading) then moved more rows to the bugs, and undid most merges, which left 88 rows.
 
 ## The rule
 
@@ -19,7 +19,7 @@ The tests in `verify/known` hold the pages to this. Each `TestKnownIssue` must b
 | --- | --- | --- |
 | Call everything outside the fault model a limit | About 12 fewer | Not taken. It would hide fixes that are known or were tried, such as signing what a thief can now set for good. |
 | Move only what has no fix, and keep a row for each of the rest | 80 | Too long, and one cause stood in up to four rows. |
-| The same, with one row for each cause | 60 | Taken. Some rows are now a paragraph long. |
+| The same, with one row for each cause | 60 | Taken at first. Many of the merged rows turned out to have several causes. |
 | Put the limits into the guarantees | The same | Not taken. They are longer than the guarantees, which a caller should be able to read whole. The guarantees lead to them. |
 
 ## What was and was not checked
@@ -31,9 +31,41 @@ The tests in `verify/known` hold the pages to this. Each `TestKnownIssue` must b
 - Several merged rows share only a kind of cause, and would need more than one fix. The loosest are giving way in vain, the two long steps, the waits after a blackout, and a steward that must act on an edge's word.
 - The row that said that some seeded tests lose no disk describes no behaviour. It is now a sentence under the tables.
 
+## A second reading
+
+A model tester compared each old row with the new pages, and read about 30 doubtful limits against their tests' comments or this journal. It ran none of the issues' tests, and did not judge the ranking again.
+
+**The guarantees had become weaker.** Their list of what can overbook a link had been replaced by six broad assumptions. "No machine runs twice, as a clone" excused every cloned disk, which the fault model covers. The conditions that a machine reboots, that no edge can reach the members, and that a steward has only one member had gone. The old list is back, with links to the limits.
+
+**The old verdict *None* was not enough to make a limit.** For most of these rows, the journal itself names a fix or leaves one open. They are now bugs.
+
+| Row | The fix that may exist |
+| --- | --- |
+| Callers accept a revoked certificate. | A `Fleet` refuses one already, and others could be given a list. A dropped intermediate stays a limit, since only the root's owner can revoke it. |
+| Two machines from one folder both vote. | [A stored list](bugs/twins-drew-incarnations-too-close.md), which is exact except among five members. |
+| A fleet believes a stolen seed, refuses to start beside one edge, or loses machines that were all replaced. These are three rows. | [A signed list of nodes](signed-plans.md#what-a-tester-found). An old list could still be shown, so it may only narrow the first two. |
+| A refounding with no books fences too little. This was three rows. | Fencing every link, which [costs too much but is not impossible](waiting-in-both-histories.md#second-reading). |
+| A refounding by a slow clock is outranked. | The same reading asks whether nodes could refuse the undone plan. |
+| A lone member's clone confirms an `apply` that is lost. | The command could fail. The double grant stays a limit. |
+| A group counts once for each edge. | [Handing back the double charge](four-limits-of-escrow.md#a-channel-counts-once-for-each-edge), on the operator's word. |
+| Breaks under a second apart prolong a doubt. | Finer steps between the names of runs. That is only the tester's guess. |
+
+Three were doubted and stay limits. [Nothing tells an old volume from a lost tail's](bugs/many-restarts-hid-older-events.md) after 1,024 starts, [a gateway cannot tell](bugs/link-down-spares-a-dead-edges-calls.md) a dead edge from one out of reach, and a stream does end with its process.
+
+**Twelve rows were split,** since their parts need different fixes, and a reader could not tell which advice belonged to which case. The rows about a restarted Kamailio and about the order in a NATS stream stay merged, since each has one cause.
+
+**Some meaning had changed.**
+
+- The advice to start an absent edge before lowering a link had come to offer `fence end` too, which overbooks if that edge is only cut off.
+- "One node that goes back is caught by the others" was new, and is false if it reaches none that remembers more.
+- A `fence end` under a suspect clock read as having no time in this release too. That is so only in earlier ones.
+- "Start a third node" was lost, "start the dark node" had become "the dark member", and the note that a trusted disk's power loss causes no break was missing from the bugs.
+- "Nothing is known to help" beside a tenant's flood overlooked the advice on the page about tenants. A standby was offered with no word that it must be paired.
+- The table of worst outcomes left out short ttls and a dead edge's Rx calls, which can overbook a link.
+
 ## Where each row went
 
-The rows are in their old order, and are quoted by their first words. A bug is named by its place in the ranking at this time, and by the first words of its new row.
+This is the first sorting, before the second reading changed it. The rows are in their old order, and are quoted by their first words. A bug is named by its place in the ranking at this time, and by the first words of its new row.
 
 ### In normal service
 
