@@ -106,7 +106,25 @@ To repeat one, write the scenario out with `headroom scenario faults --out DIR`,
 | 24, 2 | 1,584 | 1 | 6,421 | 6,192 |
 | 24, 3 | 1,149 | 5 | 7,651 | 7,618 |
 
-Nearly all of those false rejects were behind the fences of the two lost disks, and a pair has none. The errors hardly change, since the scenario also kills a region and then the whole fleet, with both halves of each edge. We did not look into why they rose in the first row.
+Nearly all of those false rejects were behind the fences of the two lost disks, and a pair has none.
 The median answer goes from 0.61 to 0.77 ms, and the p99 from 1.19 to 1.50 ms.
 
 Our first run showed a p99 of 10.8 ms. The simulator had put each standby as far from its leader as a steward is, which also shows why the two must share a site.
+
+### Why the errors stayed
+
+A standby should remove most errors, so a model tester suspected the product or the replay. It was neither. These are the same runs of seed 1 at a later commit, with each error put under the fault at which its request was due.
+
+| Fault | 400 edges | With standbys | 24 edges | With standbys |
+| --- | --- | --- | --- | --- |
+| Three edges are killed, one at a time | 350 | 6 | 424 | 6 |
+| Two nodes are paused for 5 s | 0 | 963 | 0 | 163 |
+| A region is killed for 4 s | 21,364 | 21,365 | 3,675 | 3,675 |
+| The fleet is killed for 1 s | 49,672 | 49,691 | 2,980 | 2,982 |
+| In all | 71,386 | 72,025 | 7,079 | 6,826 |
+
+The last two faults make 99.5% of the errors at 400 edges, and they kill both halves, since a standby has its edge's region. Where only the leader dies, a standby removes 98%.
+
+The rise is the pause. A lone edge wakes and answers all that has waited, up to 5 s late, and a late answer is no error. A paused leader is replaced within 0.7 s, and the calls that it had by then fail. The Go client's methods would repeat those, but the figure counts first answers.
+
+We also let those two faults kill only the leaders, at 24 edges. The region's errors fell from 3,675 to 236, and ended after 0.25 s. The fleet's stayed, at 2,983: a takeover needs the edge's home, and that scenario's stewards all run on the leaders.

@@ -781,6 +781,7 @@ A story is listed once, under the subject of its title.
 - [In `headroom up`, a slow clean stop held up every other fault](a-slow-stop-held-up-other-faults.md)
 - [The audit counted an id as live between two of its uses](a-starved-load-reused-its-ids.md)
 - [The checker took an old disk's lone run for a part of a backup's copy](an-old-disks-lone-run-ranked-inside-a-copy.md)
+- [The checker took the origin of a wait for a term](the-checker-took-a-waits-origin-for-a-term.md)
 - [Three checks had become looser than in the fifth release](three-checks-were-loosened.md)
 
 ## Other stories
