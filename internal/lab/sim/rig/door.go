@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/node"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/world"
@@ -83,8 +84,11 @@ type asked struct {
 }
 
 func (c *Cluster) submit(m *world.Machine, r call.Request, then func(*call.Answer)) {
-	r = dated(m, r)
-	t := c.Check.Submitted(m, NodeOn(m), forChecker(r))
+	var t call.Ticket
+	c.look(m, func(n *node.Node) {
+		r = dated(m, r)
+		t = c.Check.Submitted(m, n, forChecker(r))
+	})
 	c.handOver(m, t, forNode(r), asked{func(a *call.Answer) { c.Check.Answered(t, a) }, then})
 }
 

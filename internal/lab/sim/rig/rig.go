@@ -42,6 +42,7 @@ type Cluster struct {
 	cuts     map[route]int
 	reroutes []*plan.Plan // The cluster has made these by itself, so nobody signs them.
 	waiting  map[call.Ticket]asked
+	looked   map[*node.Node]work.Cost // So much of the present step has gone on the simulator's own views.
 
 	scrapped []*world.Machine // An operator has said that they will never start again.
 }
@@ -57,7 +58,7 @@ func New(t *topology.Topology, config world.Config) *Cluster {
 func NewAt(features plan.Features, t *topology.Topology, config world.Config) *Cluster {
 	first := placement.Found(t, "simulated")
 	foundAt(first, features)
-	c := &Cluster{closed: map[*world.Machine]bool{}, cuts: map[route]int{}, waiting: map[call.Ticket]asked{}}
+	c := &Cluster{closed: map[*world.Machine]bool{}, cuts: map[route]int{}, waiting: map[call.Ticket]asked{}, looked: map[*node.Node]work.Cost{}}
 	config.Open, config.Answered, config.Stepped = c.open, c.answered, c.stepped
 	config.MidStep, config.Crashed, config.Rebooted = c.midStep, c.crashed, c.rebooted
 	c.World = world.New(config)
@@ -119,9 +120,18 @@ func (c *Cluster) StartOn(m *world.Machine) {
 	}
 }
 
+// look lets the simulator take views of a node within a step, which no real one is asked for with each request.
+func (c *Cluster) look(m *world.Machine, at func(*node.Node)) {
+	n := NodeOn(m)
+	before := n.StepCost()
+	at(n)
+	c.looked[n] += n.StepCost() - before
+}
+
 func (c *Cluster) stepped(m *world.Machine) {
 	n := NodeOn(m)
-	if cost := n.StepCost(); cost > work.StepBudget {
+	cost := n.StepCost() - c.looked[n]
+	if delete(c.looked, n); cost > work.StepBudget {
 		c.Check.Fail(check.LongStep, "a step of %v cost %d, over the budget of %d", m, cost, work.StepBudget)
 	}
 	if n.Plan().Author == thief {
