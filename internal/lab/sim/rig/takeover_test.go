@@ -13,6 +13,7 @@ import (
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
+	"headroom/internal/lab/sim/world"
 )
 
 // These stories ask what a takeover does to what a leader keeps in memory, or measures by its own clocks.
@@ -208,6 +209,37 @@ func TestAStandbyWhosePlanIsBehindDoesNotFloodItsStewardMachine(t *testing.T) {
 		c.StartOn(c.standby)
 		if c.Run(3 * time.Second); pings > 500 {
 			c.fatalf("it has sent %d pings in 3 s", pings)
+		}
+	})
+}
+
+// Steps take no time here, so what a large book adds to a takeover is the rests between them.
+func TestAHalfOpensItsRunWithoutRests(t *testing.T) {
+	scriptOn(t, pairedNetwork(plan.TrustNever), 1, func(s *stage) {
+		c := coupleOn(s)
+		c.Net.Hop, c.Sync = world.Span{Min: tick, Max: tick}, world.Span{Min: tick / 2, Max: tick / 2}
+		takeOver := func() time.Duration {
+			old, next := c.roles()
+			began := c.Now()
+			old.Kill()
+			old.HangUp()
+			c.Await(promptTakeover, tick/10, c.ready(next.ID))
+			took := c.Now() - began
+			c.StartOn(old)
+			c.pairsAgain()
+			c.takeOver()
+			return took
+		}
+		empty := takeOver()
+		for i := range 40_000 {
+			c.AskOn(c.own, c.request("out", 1, quarterHour), func(*call.Answer) {})
+			if i%200 == 0 {
+				c.Run(tick)
+			}
+		}
+		c.Run(time.Second)
+		if full := takeOver(); full > empty+2*tick {
+			c.fatalf("a takeover takes %v, and %v with an empty book", full, empty)
 		}
 	})
 }
