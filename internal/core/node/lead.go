@@ -10,6 +10,9 @@ func (n *Node) Lead() (run unit.RunNumber, paired bool) {
 	return n.edge.Lead()
 }
 
+// Awaited reports whether the answers of the edge's other machine wait for this one.
+func (n *Node) Awaited() bool { return n.edge != nil && n.edge.Needed() }
+
 // TakingOver reports whether the process is about to serve its edge in place of the other machine.
 // A request that is held back until then, or for a second at most, is spared a refusal.
 func (n *Node) TakingOver() bool { return n.edge != nil && n.edge.TakingOver() }

@@ -109,6 +109,9 @@ func (d *driver) end() {
 	due = min(due, d.followPair())
 	d.takeCopies()
 	if d.processors != nil {
+		if d.node.Awaited() {
+			d.processors.keepAll(d.now.Mono)
+		}
 		d.processors.review(d.now.Mono)
 	}
 	d.identity.CorrectClock(d.node.WallBehind(d.now.Wall))

@@ -55,6 +55,10 @@ func processTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
+// keepAll is for a standby that its leader waits for. It is never busy enough to earn its processors, yet all that its one
+// does beside the steps would hold up every answer. See journal/where-a-paired-answer-waits.md.
+func (p *processors) keepAll(now unit.Mono) { p.busyAt = now }
+
 // review is called at each step. An edge that is busy with anything else still makes some, for its timers.
 func (p *processors) review(now unit.Mono) {
 	period := now.Sub(p.lookedAt)
