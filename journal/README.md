@@ -37,6 +37,7 @@ An entry that is **superseded** describes a design that is gone. One that is **p
 
 - [A standby](standby.md)
 - [Checking the standby](checking-the-standby.md)
+- [Where a paired answer waits](where-a-paired-answer-waits.md)
 - [Going on alone](going-on-alone.md)
 - [Models for deciding alone](models-for-deciding-alone.md)
 - [A short horizon](a-short-horizon.md)

@@ -114,7 +114,7 @@ These are from a quiet machine, with `-takeovers 0 -calm 8s`. The four nodes sha
 | Trusted | 2.66 to 2.83 ms | 5.84, 5.48, 5.29, 5.83, 5.42, 5.24 | 2.00 to 2.18 ms | 4.38, 3.72, 3.62, 4.10, 4.07, 3.77 | 1.33, 1.47, 1.46, 1.42, 1.33, 1.39 |
 
 So ten of twelve runs missed 5 ms, and three missed 1.5 times. The calms of the six runs above, which lasted a second and had a reader of events, gave 3.5 to 5.5 ms against 2.5 to 2.9, or 1.39 to 1.92 times.
-The medians differ by about 0.6 ms. An answer waits for the slower of two syncs and for two hops between processes, and the next frame waits for that too. How the 0.6 ms divides among those was not measured, and nor was a pair with a disk for each half.
+The medians differ by about 0.6 ms. An answer waits for the slower of two syncs and for two hops between processes, and the next frame waits for that too. [A later entry](where-a-paired-answer-waits.md) divides the time among those, and has what was done about it.
 
 ## The audit
 

@@ -80,3 +80,19 @@ func collections() (pauses, ended uint64) {
 	}
 	return pauses, samples[1].Value.Uint64()
 }
+
+func TestAStandbyKeepsItsProcessorsOnlyWhileItIsAwaited(t *testing.T) {
+	all := false
+	p := &processors{used: func() time.Duration { return 0 }, useAll: func(use bool) { all = use }}
+	p.one.Store(true)
+	now := unit.Mono(0).Add(2 * calmAfter)
+	p.keepAll(now)
+	p.review(now)
+	if p.changing.Wait(); !all {
+		t.Error("an idle standby that is awaited has one processor")
+	}
+	p.review(now.Add(calmAfter))
+	if p.changing.Wait(); all {
+		t.Error("it has kept them all after that")
+	}
+}
