@@ -12,12 +12,12 @@ A request waits for the commit that is under way, and then for its own. A paired
 
 | The disk alone: p50; p99, ms | Lone | Paired |
 | --- | --- | --- |
-| One sync | 0.48; 0.91 | 0.54; 0.97 |
-| Two syncs | 0.74; 1.32 | 0.83; 1.41 |
+| One sync | 0.41 to 0.50; 0.78 to 0.90 | 0.46 to 0.55; 0.83 to 0.93 |
+| Two syncs | 0.68 to 0.82; 1.11 to 1.36 | 0.77 to 0.94; 1.19 to 1.43 |
 
-That is the only one of six runs in which the machine's host was nearly quiet. In the others its p99 was 3 to 12 ms, and the edges' 6 to 63.
+Those are six runs. In five on a machine whose host was busy, the disk's own p99 was 3 to 12 ms, and the edges' 6 to 63.
 
-A hop to a process that sleeps takes about 0.14 ms here. So **pairing must cost about 0.35 ms at the median**, and the limit of a paired p99 is about 1.3 ms, or 1.7 on a trusted disk, from the decision to the answer's release. The caller's own way there and back adds 0.6 ms at the median.
+A hop to a process that sleeps takes about 0.14 ms here. So **pairing must cost about 0.35 ms at the median**, and the limit of a paired p99 is about 1.2 ms, or 1.6 on a trusted disk, from the decision to the answer's release. The caller's own way there and back adds 0.6 ms at the median.
 
 ## The steps
 
@@ -80,6 +80,8 @@ The ratio fell in each of the six rounds, and the median did not change.
 
 In the first run before, the machine waited for its host, and the lone edge was nearly as slow. Without that run, all processes together took 30 to 33 s of CPU time at 6,000 a second before and 29 to 33 after, and at 250 a second 7.6 to 8.4 and 7.0 to 7.9. The standby's own was not measured.
 
+Six more runs of both, untrusted and with the probes, gave 3.29, 3.50, 3.57, 3.51, 3.27 and 4.98 ms, at ratios of 1.05 to 1.22.
+
 ## What did not help
 
 | Guess | Result |
@@ -94,7 +96,8 @@ The patch has these as variants.
 
 At 6,000 a second pairing now costs 0.27 to 0.34 ms at the median, which is the limit. From the decision to the answer's release the p99 is 2.3 to 2.4 ms, or 3.0 to 3.8 on a trusted disk, which is about twice the limit.
 
-- **Most of it is a lone edge's too.** That takes 1.9 ms and 2.3 to 3.1 for the same span. A commit beside the nodes' other work takes about 0.48 ms where the bare threads' took about 0.32.
-- **The standby still stalls.** The slowest 1% wait 0.5 to 1.3 ms on average for it to take their frame. By the few long steps that it makes, that is one or two stalls of several milliseconds in a run. I did not find what they are.
+- **Most of it is a lone edge's too.** That takes 1.9 ms and 2.3 to 3.1 for the same span. A commit beside the nodes' other work takes about 0.48 ms where the bare threads' took about 0.3.
+- **The standby still stalls.** The slowest 1% wait 0.5 to 1.3 ms on average for it to take their frame. Six runs had 30 stalls of over 1.2 ms, and 19 of them came with the pieces of a volume of events that the standby was fetching. So did all seven of over 3 ms, the longest of which took 5.8.
+  Few were in a long step. The pieces presumably hold up the connection and the one goroutine that reads it, which the frames need too. Smaller pieces, or a connection for the frames alone, were not tried.
 - **The two hops** are 0.28 ms, most of it presumably the waking of an idle virtual core. Only a standby that spins would save that, and a real network adds its own.
 - **A trusted pair has only 0.5 ms to spare,** on a machine whose commit takes 0.7 to 0.85 ms. A pair with a disk for each half was not measured.
