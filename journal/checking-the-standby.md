@@ -84,7 +84,7 @@ A model tester read the core and these checks, and followed up six seeds that ha
 | 410001067 | `trespass` | Checker | It looked for a standby's paths in plans from before that was added. |
 | 410003165 | `wrong-way` | Product | A request in the step that brought a plan was weighed against the last plan's forecasts. |
 | 410021014 | `undone` | Checker | A paused leader's late answer, as above. |
-| 410002495 | `long-step` | Checker | It took a view of the edge for each id that a listing left out, and views count against the node's step. |
+| 410002495 | `long-step` | Checker | It took a view of the edge for each id that a listing left out, and views counted against the node's step. With that mended, the views before each of 923 requests did the same. Those are no longer charged. |
 
 All that leaves a leader goes by one position, that of the last frame on both disks, so running ahead needed no new rule. It did break [one about compactions](bugs/a-trim-waited-for-the-standby.md).
 Chaos now has a plot in which a leader fails with many releases that its standby lacks. With that plot at eight times its weight, and a pair in every seed, 1,200 seeds from 530,000,000 on passed.
