@@ -163,9 +163,12 @@ With 54 clean stops in a row, where no call can be charged to another kind of fa
 | A leader that said `NOT_LEADER` with no fault about, unless the call was an id's first. As `unavailable` that had been a violation. | It is one again. |
 | A call of any length at the sound half, while the other had a fault. | It may wait only for the takeover, unless a second fault overlaps. |
 
-Each has a record that the earlier checks passed. One excuse is still wider than it need be: any fault of a half allows 3 s for a check-in, although that of the half which stands by needs none.
+Each has a record that the earlier checks passed.
 
 Three of the trials were then run on four cores of a machine with a load average of 75, and gave no wrong answer. One stop took 314 ms, and seven edges each had a call of just over a second, four of them edges without a standby. The earlier checks give the same verdicts on those records.
+
+A third reading narrowed two more excuses. Any fault of a half had allowed 3 s for a check-in, although that of the half which stands by needs none. That allowance now begins only when the spared half was last heard to serve its old run.
+After both halves had crashed, a stall was excused until the edge's first answer, however late that came. That now ends with the time that a check-in may take. The earlier checks pass a wrong record of each kind, and fresh runs of `takeovers` and `sites` get the same verdicts from both.
 
 ### Which tests of the doors can fail
 

@@ -163,7 +163,9 @@ func (j *judge) checkIns(edge string) (spans []span) {
 		case f.Kind == history.Refounded:
 			spans = append(spans, span{f.Start, j.heardBy(f.Ended, edge)})
 		case j.Network.PairOf(f.Half) == edge:
-			spans = append(spans, span{f.Start, j.heardBy(f.Began+takeoverLimit, edge)})
+			if from, to := j.lastOfSparedRun(f), j.heardBy(f.Began+takeoverLimit, edge); from < to {
+				spans = append(spans, span{from, to})
+			}
 		case f.Kills() && f.Hits(edge):
 			spans = append(spans, span{f.Start, j.heardBy(j.firstAnswer(f, edge), edge)})
 		}

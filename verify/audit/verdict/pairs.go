@@ -105,6 +105,24 @@ func (j *judge) mayHoldUp(f history.Fault, op *history.Op) bool {
 		})
 }
 
+// lastOfSparedRun is the last time at which the half that a fault has spared is known to have served the same run as before it.
+// Until then nobody had taken over, so nobody had to check in. It is the fault's start if that half did not lead.
+func (j *judge) lastOfSparedRun(f history.Fault) time.Duration {
+	var before history.Lead
+	for _, claim := range j.Leads {
+		if j.Network.PairOf(claim.Half) == j.Network.PairOf(f.Half) && claim.Done <= f.Start && claim.Lead > before.Lead {
+			before = claim
+		}
+	}
+	last := f.Start
+	for _, claim := range j.Leads {
+		if claim.Half != f.Half && claim.Half == before.Half && claim.Lead == before.Lead {
+			last = max(last, claim.Sent)
+		}
+	}
+	return last
+}
+
 // checkTakeover shows that a fault of one half landed, and times the longest that its edge then went without an admit.
 func (j *judge) checkTakeover(f history.Fault) {
 	edge, watched := j.Network.PairOf(f.Half), span{f.Start, min(f.Ended+recovery, j.Length)}

@@ -33,6 +33,27 @@ func (s *script) slowCall(half string) {
 	op.Half, op.First, op.Done = half, true, at(4.2)
 }
 
+// pausedStandby pauses the half that stands by from 2 s to 4 s. The leader admits throughout, and claims the same run until the time.
+func (s *script) pausedStandby(until float64) {
+	s.takeover(2.1)
+	s.Faults[0].Half = "ab"
+	s.Leads[1] = history.Lead{Half: "a", Lead: 1, Sent: at(until), Done: at(until)}
+	for i := range s.Ops {
+		s.Ops[i].Half = "a"
+	}
+}
+
+// callAfterBothCrash has a call that is sent at the time wait for over a second. Both halves were back at 3 s, and first answer at 8 s.
+func (s *script) callAfterBothCrash(when float64) {
+	s.Network.Pair("a")
+	s.Faults = append(s.Faults,
+		history.Fault{Kind: history.Crash, Edges: []string{"a"}, Start: at(2), Began: at(2), Ending: at(3), Ended: at(3)},
+		history.Fault{Kind: history.Shift, Start: at(4), Began: at(4), Ending: at(7), Ended: at(7)})
+	op := s.refuse(when, "a2", 1, history.Uncertain)
+	op.First, op.Done = true, at(when+1.1)
+	s.admit(8, "a3", 1, 9)
+}
+
 func (s *script) wipedHalf() {
 	s.takeover(2.1)
 	s.Faults[0].Kind = history.DiskLoss
@@ -70,6 +91,11 @@ var pairCases = []example{
 	{"the leader turns a read away for nothing", Stalled, func(s *script) { s.takeover(2.5); s.call(6.1, history.Get, "a1", history.NotLeader).Half = "ab" }},
 	{"a call waits for the frozen half", right, func(s *script) { s.slowCall("a") }},
 	{"one waits as long at the half that has taken over", Stalled, func(s *script) { s.slowCall("ab") }},
+	{"a call waits for two halves that have just started", right, func(s *script) { s.callAfterBothCrash(4.9) }},
+	{"one waits as long after they should lead", Stalled, func(s *script) { s.callAfterBothCrash(5.1) }},
+	{"the half that has taken over does not vouch yet", right, func(s *script) { s.takeover(2.5); s.unconfirmedAt(3) }},
+	{"the leader does not vouch while its standby is paused", Unconfirmed, func(s *script) { s.pausedStandby(3.1); s.unconfirmedAt(3) }},
+	{"it may have begun another run by then", right, func(s *script) { s.pausedStandby(2.9); s.unconfirmedAt(3) }},
 	{"what it turned away takes effect", Phantom, func(s *script) {
 		s.takeover(2.5)
 		s.refuse(4.1, "a2", 1, history.NotLeader).Half = "a"

@@ -77,8 +77,8 @@ func (j *judge) checkStalls() {
 				if j.mayHoldUp(f, op) {
 					return true
 				}
-				if f.Kills() && f.Hits(edge.ID) && edge.Standby != nil { // A call waits for either half to lead.
-					f.Ended = max(f.Ended, j.firstAnswer(f, edge.ID))
+				if f.Kills() && f.Hits(edge.ID) && edge.Standby != nil { // A call waits for either half to lead, which takes a check-in.
+					f.Ended = max(f.Ended, min(j.firstAnswer(f, edge.ID), j.heardBy(f.Ended, edge.ID)))
 				}
 				return (harms && f.Hits(edge.ID) || f.Kind == history.GatewayDown && f.Gateway == op.Gateway) && f.Overlaps(op.Sent, op.Done)
 			})
