@@ -209,7 +209,8 @@ func TestTheDashboardNamesTheLinkToUpgrade(t *testing.T) {
 	address := rig.FreeAddress(t)
 	rules, err := os.ReadFile("../../../deploy/alerts.yml")
 	rig.Check(t, err)
-	quick := strings.NewReplacer("interval: 1m", "interval: 2s", "offset 1m", "offset 2s", "offset 2m", "offset 4s").Replace(string(rules))
+	// Nothing is frozen here. That rule records its zeros too, since a broken query also gives nothing.
+	quick := strings.NewReplacer("interval: 1m", "interval: 2s", "offset 1m", "offset 2s", "offset 2m", "offset 4s", `"frozen"}) > 0`, `"frozen"}) >= 0`).Replace(string(rules))
 	config := fmt.Sprintf("global: {scrape_interval: 1s}\nrule_files: [%q]\nscrape_configs: [{job_name: headroom, http_sd_configs: [{url: %q}]}]",
 		rig.WriteFile(t, "rules.yml", quick), n.API("e0")+"/targets")
 	rig.Start(t, program, "--config.file", rig.WriteFile(t, "prometheus.yml", config), "--storage.tsdb.path", t.TempDir(), "--web.listen-address", address)
@@ -230,18 +231,20 @@ func TestTheDashboardNamesTheLinkToUpgrade(t *testing.T) {
 	about := func(labels string, value float64) row { return row{labels, value * 0.97, value * 1.03} }
 	const all = burst + later
 	want := []row{
-		about("outward", all), about("outward", 4000*all), {"outward", 2000 * all, 8000 * all}, about("outward", 10_000), {"outward", 1, 300}, {},
+		about("outward", all), about("outward", 4000*all), {"outward", 2000 * all, 8000 * all}, about("outward", 10_000), {"outward", 0.5, 1}, {"outward", 0, 0},
 		{"outward", 1, 8000 * all}, about("outward", 0.99), about("link_full", all/10), about("true tv", 2*all/10), about("e0 tv", all/2), about("inward link_down", all),
 	}
 	for _, panel := range d.Panels {
 		for _, target := range panel.Targets {
 			var w row
 			w, want = want[0], want[1:]
+			if strings.Contains(target.Expr, "reserved:full") { // It counts evaluations, so it is judged as a share of all of them.
+				target.Expr = "(" + target.Expr + ") / on (link) count_over_time(link:headroom_link_reserved:top10[$__range])"
+			}
 			rig.Eventually(t, func() error {
 				got, err := ask("http://"+address, target.Expr)
 				value, found := got[w.labels]
 				right := found && w.least <= value && value <= w.most && (panel.Title != d.Panels[0].Title || len(got) == 1)
-				right = right || w == row{} && len(got) == 0 // Nothing was frozen.
 				return errors.Join(err, rig.Unless(right, "%s: %s gives %v, and not %v", panel.Title, target.Expr, got, w))
 			})
 		}
