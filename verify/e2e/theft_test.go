@@ -102,16 +102,34 @@ func TestKnownIssueAnEdgesKeySetsAnInventorysPathsUntilItIsAppliedAgain(t *testi
 	})
 }
 
-// No admin signs a plan's arrears, and each later version fences this one again.
-func TestKnownIssueAnEdgesKeyFreezesALinkBeyondItsRevocation(t *testing.T) {
-	c, text, thief, p := startRobbed(t)
+// freeze has a thief make a plan's next version, with an arrear that fences a link. No admin signs arrears, and each later version fences this one again.
+func (c console) freeze(thief *peer.Transport, p *plan.Plan, link string) {
+	c.t.Helper()
 	forged := placement.Amend(p, func(next *plan.Plan) {
 		next.Arrears = []plan.Arrear{{
 			Node: 1, Incarnation: 77, Until: unit.TimeOf(time.Now().AddDate(50, 0, 0)), Since: plan.Rank{Arbiter: 1 << 30},
-			Amounts: []plan.NamedAmount{{Link: "CKT-2/olt-2", Kbps: 10_000_000}},
+			Amounts: []plan.NamedAmount{{Link: link, Kbps: 10_000_000}},
 		}}
 	})
-	c.insist(thief, &wire.NewPlan{Plan: forged}, func() error { return c.prints("fenced", "link CKT-2/olt-2") })
+	c.insist(thief, &wire.NewPlan{Plan: forged}, func() error { return c.prints("fenced", "link", link) })
+}
+
+// A cluster with no inventory makes versions by itself only if its plan says KeepsDetours.
+func TestKnownIssueAProtectListLetsAnEdgesKeyFreezeALinkBeyondItsRevocation(t *testing.T) {
+	t.Parallel()
+	c := startRanked(t)
+	thief, p := steal(c.cluster, "e2")
+	c.freeze(thief, p, "spare")
+	succeeds(t, c.args("cert revoke e2")...)
+	succeeds(t, c.args("apply --yes", writeFile(t, rankedNetwork("9Gbps")))...)
+	succeeds(t, c.args("fence end e1 --every-fence --yes")...)
+	eventually(t, func() error { return c.prints("fenced", "link spare") })
+	fails(t, "rejected at link spare", c.args("reserve film --edge e0 --path side --rate 1Gbps --ttl 1h")...)
+}
+
+func TestKnownIssueAnEdgesKeyFreezesALinkBeyondItsRevocation(t *testing.T) {
+	c, text, thief, p := startRobbed(t)
+	c.freeze(thief, p, "CKT-2/olt-2")
 	succeeds(t, c.args("cert revoke olt-3")...)
 	succeeds(t, c.args("apply --yes", writeFile(t, text))...)
 	succeeds(t, c.args("fence end olt-2 --every-fence --yes")...)
