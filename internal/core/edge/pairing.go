@@ -24,6 +24,7 @@ type half struct {
 	firstRun, lastRun unit.RunID     // Its starts have had the odd ids from one to the other.
 	number            unit.RunNumber // It had this one when it was last superseded.
 	deposals          int
+	deposed           bool      // It has neither led nor followed since it was last superseded.
 	openedAt          unit.Mono // Its last run was opened then.
 
 	yielded  bool            // A start has found that it could only break, and the log has not been replaced since.
@@ -60,12 +61,12 @@ func (r *Runner) standBy(own *durable.Replayed) {
 	}, own)
 	// What a running edge has learnt against its log holds of the other machine's too, so that must not continue.
 	r.standby.Insists, r.standby.GivenUp, r.half.givenUp = own.Refuted.Late, r.half.givenUp, nil
-	r.standby.Leaving, r.standby.Deposals = r.half.leaving, r.half.deposals
+	r.standby.Leaving, r.standby.Deposals, r.standby.Deposed = r.half.leaving, r.half.deposals, r.half.deposed
 }
 
 // endShift is for a process whose run has been opened.
 func (r *Runner) endShift() {
-	r.standby, r.half.yielded, r.half.openedAt = nil, false, r.clock.Mono()
+	r.standby, r.half.yielded, r.half.deposed, r.half.openedAt = nil, false, false, r.clock.Mono()
 	r.shelf.SetStandingBy(false)
 }
 
@@ -94,7 +95,7 @@ func (r *Runner) ReceivePartner(from unit.NodeID, m wire.Message) {
 	case r.standby != nil:
 		r.reviewStart()
 		if r.standby.Receive(m); r.standby.Led() && !r.standby.Starting && !r.standby.Insists {
-			r.starting, r.half.deposals = nil, 0
+			r.starting, r.half.deposals, r.half.deposed = nil, 0, false
 		}
 		if mirror, ok := m.(*wire.Mirror); ok {
 			for _, refusal := range mirror.Refusals {
@@ -159,7 +160,7 @@ func (r *Runner) makeWay() {
 	}
 	r.env.Note("a later run has superseded this one, so this machine stands by")
 	h := &r.half
-	h.number, h.deposals, h.relieved = r.number(), h.deposals+1, r.RunEnded()
+	h.number, h.deposals, h.deposed, h.relieved = r.number(), h.deposals+1, true, r.RunEnded()
 	if r.drop(&superseded); !r.RunEnded() {
 		r.restart()
 	}

@@ -14,6 +14,8 @@ import (
 func (l *leader) mayStart(edge, machine unit.NodeID, ground wire.Ground, forgotten bool) bool {
 	holders := l.holders(edge, forgotten)
 	switch {
+	case ground == wire.GivesWay:
+		return false
 	case !holders.HasOther(edge, machine), ground == wire.OtherIsLost:
 		return true
 	case !holders.Has(edge, machine):

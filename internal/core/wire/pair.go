@@ -57,6 +57,7 @@ const (
 	OtherSilent               // It could continue its log, and the other does not lead.
 	OtherAgrees               // The other has said that it has no better log.
 	OtherIsLost               // An operator has done without the other's log.
+	GivesWay                  // It has just been superseded, so it asks only who has the newest run.
 )
 
 // Pairing is one version of who the holders are. A run counts its changes from zero, when its own machine is the only one.

@@ -50,10 +50,12 @@ type Standby struct {
 	Insists  bool            // It starts whatever the other machine has.
 	GivenUp  *unit.RunNumber // It does so on an operator's word, which holds until a later run than this one is heard of.
 	Leaving  bool
-	Deposals int // It has been superseded so often since it last followed a leader.
+	Deposals int  // It has been superseded so often since it last followed a leader.
+	Deposed  bool // It has neither led nor followed since the last time.
 
 	other  other
 	unled  int // For so many beats the other machine has neither led nor been starting.
+	beats  int // The shift has lasted so long.
 	beatAt unit.Mono
 	owes   bool   // The other machine is to be told how things stand,
 	refuse uint32 // and that a Mirror of this attempt did not fit.
@@ -142,7 +144,7 @@ func (s *Standby) hearLeader(m *wire.Mirror) {
 		return
 	}
 	if !s.other.overtook(m) {
-		s.other, s.unled, s.Deposals, s.GivenUp = other{leads: m}, 0, 0, nil
+		s.other, s.unled, s.Deposals, s.Deposed, s.GivenUp = other{leads: m}, 0, 0, false, nil
 	}
 	s.owes = s.owes || len(m.Parts) == 0 || m.For != s.c.Shift
 	switch has, _ := s.points(); {
@@ -218,6 +220,7 @@ func (s *Standby) Replay() error {
 func (s *Standby) Flush(now unit.Mono) unit.Mono {
 	if now >= s.beatAt {
 		s.beatAt, s.other.silent, s.unled = now.Add(beat), s.other.silent+1, s.unled+1
+		s.beats++
 		s.crowded = s.c.Space != nil && s.log.Crowds(s.c.Space())
 		if s.otherStarts() {
 			s.unled = 0
@@ -261,6 +264,8 @@ func (s *Standby) Ground() wire.Ground {
 	// Two that do not hear each other would supersede each other's starts for ever, if neither gave the other time.
 	patience := beatsToOvertake << min(s.Deposals, 5)
 	switch {
+	case s.insists() && s.Deposed && s.Deposals > 2 && s.beats < patience/4: // The other insists too.
+		return wire.GivesWay
 	case s.insists():
 		return wire.OtherIsLost
 	case s.otherStarts(), s.Leaving, !s.couldStart():
@@ -269,6 +274,9 @@ func (s *Standby) Ground() wire.Ground {
 		return wire.OtherAgrees
 	case s.fit && (s.unled >= patience || s.other.gone || s.Dark() && s.Deposals == 0):
 		return wire.OtherSilent
+	}
+	if s.Deposed && s.unled < patience && !s.other.gone { // Home would not refuse its only holder, nor the other if that insists.
+		return wire.GivesWay
 	}
 	return wire.OnlyHolder
 }
