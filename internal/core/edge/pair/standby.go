@@ -127,6 +127,9 @@ func (s *Standby) Receive(message wire.Message) {
 		s.hearLeader(m)
 	case *wire.Mirrored:
 		s.owes = s.owes || m.Shift != s.other.shift
+		if said := s.other.idles; said != nil && said.Shift == m.Shift && m.Has.Pos > said.Has.Pos { // It has followed some leader since.
+			s.other.idles = nil
+		}
 		overtaken := s.Led() && m.End.Number < s.other.leads.Number // It is from before the run that is heard.
 		if s.other.shift = m.Shift; m.Heard == s.c.Shift && !m.Leaving && !overtaken {
 			s.other = other{idles: m, shift: m.Shift}
