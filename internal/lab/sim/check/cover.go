@@ -48,7 +48,8 @@ type hand struct {
 type books struct {
 	id      unit.LinkID
 	charges []view.Holder
-	fresh   bool // the ledger has moved in the step being checked
+	holders []view.Holder // These are not split by deadline.
+	fresh   bool          // the ledger has moved in the step being checked
 }
 
 // unknown is the amount of a charge that covers anything.
@@ -87,7 +88,7 @@ func (c *Checker) book(v *view.Steward) {
 }
 
 func booksOf(resource *view.Link) books {
-	b := books{id: resource.Link, charges: resource.Holders, fresh: true}
+	b := books{id: resource.Link, holders: resource.Holders, charges: resource.Holders, fresh: true}
 	for i, h := range resource.Holders { // What a short deadline will free is a charge of its own.
 		if h.Brief > 0 {
 			brief := h

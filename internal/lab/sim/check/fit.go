@@ -125,16 +125,15 @@ func (c *Checker) shortOf(n *need, accounts []view.Account) string {
 
 // startsWith reports whether a need is met by a limit's quota that the edge may not have been told of. A new limit starts as a copy of its link's charges.
 func (c *Checker) startsWith(limit *plan.Limit, n *need) bool {
-	enough := func(h view.Holder) bool {
-		own := !h.Fence || h.Unowned || h.Incarnation == n.in.name
-		return h.Node == n.in.edge.id && own && amountOf(&h) >= n.use[limit.Class]
-	}
 	all := c.links[limit.Link].books
 	at := slices.IndexFunc(all, func(b books) bool { return b.id == limit.ID })
 	if at < 0 {
 		return !c.committed[limit.ID]
 	}
-	return slices.ContainsFunc(all[at].charges, enough)
+	return slices.ContainsFunc(all[at].holders, func(h view.Holder) bool {
+		own := !h.Fence || h.Unowned || h.Incarnation == n.in.name
+		return h.Node == n.in.edge.id && own && amountOf(&h) >= n.use[limit.Class]
+	})
 }
 
 func admits(o *op) bool { return o.mayAct(call.Reserve) || o.Op == call.Extend || o.Op == call.Modify }
