@@ -200,6 +200,7 @@ A story is listed once, under the subject of its title.
 - [Snapshots piled up for a hung disk](snapshots-piled-up-for-a-hung-disk.md)
 - [The sound part of a corrupt log or copy was given up](the-sound-part-of-a-corrupt-log-was-given-up.md)
 - [Trust that had been withdrawn still counted as a proof](withdrawn-trust-is-believed.md)
+- [Two halves superseded each other for ever](two-halves-superseded-each-other.md)
 - [What a failing disk still costs](what-a-failing-disk-still-costs.md)
 - [The journal harmed more than a log did](the-journal-harmed-more-than-a-log.md)
 
@@ -426,6 +427,7 @@ A story is listed once, under the subject of its title.
 - [A refounding through a later machine reached nobody](a-refounding-through-a-later-machine-reached-nobody.md)
 - [A refounding's carried plan left a live holder unfenced](a-carried-plan-leaves-a-holder-unfenced.md)
 - [A replaced edge was not served after a refounding](replaced-edge-unserved-after-refounding.md)
+- [A replaced machine broke a pair on a stale word](a-twin-broke-on-a-stale-word.md)
 - [A replaced machine lifted a refounding's fence](a-replaced-machine-lifted-a-refoundings-fence.md)
 - [A restart repeats a put-back](a-restart-repeats-a-put-back.md)
 - [A restore by rsync passed for the trusted disk](an-rsync-restore-passed-for-the-trusted-disk.md)
@@ -780,6 +782,7 @@ A story is listed once, under the subject of its title.
 - [Expired sessions crashed the race detector](expired-sessions-crashed-the-race-detector.md)
 - [In `headroom up`, a slow clean stop held up every other fault](a-slow-stop-held-up-other-faults.md)
 - [The audit counted an id as live between two of its uses](a-starved-load-reused-its-ids.md)
+- [The checker saw only part of a new limit's quota](the-checker-halved-a-new-limits-quota.md)
 - [The checker took an old disk's lone run for a part of a backup's copy](an-old-disks-lone-run-ranked-inside-a-copy.md)
 - [The checker took the origin of a wait for a term](the-checker-took-a-waits-origin-for-a-term.md)
 - [Three checks had become looser than in the fifth release](three-checks-were-loosened.md)
