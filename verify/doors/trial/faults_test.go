@@ -76,20 +76,21 @@ func TestAnExportHasEachRefusedIDOnceOrSaysThatItIsMissing(t *testing.T) {
 	export := func() *rig.Process {
 		return rig.Start(t, "sh", "-c", `echo >> "$3"; exec "$0" export --rejections --to - --dir "$1" --state "$2" >> "$3"`, rig.Binary, n.Dir, state, file)
 	}
-	isPaired := func() {
+	// The status is e1's own. Just after a pause it still says that it is paired, so it must name the new leader too.
+	isPairedUnder := func(leader string) {
 		rig.Eventually(t, func() error {
 			edge, err := n.edge.Status.GetEdge(t.Context(), new(v1.GetEdgeRequest))
-			return errors.Join(err, rig.Unless(edge.GetPair().GetPaired(), "the pair is %v", edge.GetPair()))
+			return errors.Join(err, rig.Unless(edge.GetPair().GetPaired() && edge.GetPair().GetLeader() == leader, "the pair is %v", edge.GetPair()))
 		})
 	}
-	takeOverFrom := func(half string) {
+	takeOver := func(half, next string) {
 		n.Do(workload.Pause, half)
 		rig.Eventually(t, func() error { return n.edge.Release(t.Context(), "nothing") })
 		time.Sleep(time.Second)
 		n.Do(workload.Resume, half)
-		isPaired()
+		isPairedUnder(next)
 	}
-	isPaired()
+	isPairedUnder("e1")
 	n.fill(100) // The client learns of the standby with its first answer.
 	n.export("-", state)
 	ctx, stop := context.WithCancel(t.Context())
@@ -105,8 +106,8 @@ func TestAnExportHasEachRefusedIDOnceOrSaysThatItIsMissing(t *testing.T) {
 
 	// The lead goes away and comes back while the export lags, so the same process answers it before and after.
 	running.Signal(syscall.SIGSTOP)
-	takeOverFrom("e1")
-	takeOverFrom("e1b")
+	takeOver("e1", "e1b")
+	takeOver("e1b", "e1")
 	running.Signal(syscall.SIGCONT)
 
 	n.Do(workload.Kill, "e0")
