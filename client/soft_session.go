@@ -33,7 +33,7 @@ type SoftOptions struct {
 }
 
 // SoftSession keeps the latest wish of one screen reserved, with Ensure. It follows the same rules as the
-// sessions of the Python and TypeScript clients, which docs/clients.md gives.
+// sessions of the Python and TypeScript clients, which docs/coding/clients.md gives.
 // Use a Session instead where an ended id must never come back, or to renew thousands of reservations in batches.
 type SoftSession struct {
 	client   *Client

@@ -1,5 +1,5 @@
 # Prometheus alert rules for Headroom. Scrape every edge's /metrics as the job "headroom".
-# Each alert has a row in the runbook, docs/operating.md.
+# Each alert has a row in the runbook, docs/operating/runbook.md.
 groups:
   - name: headroom-edges
     rules:

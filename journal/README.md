@@ -4,8 +4,8 @@ Each entry records one decision as it was made: the problem, the options, their 
 
 ## The twenty decisions behind today's design
 
-Start with these. They build on one idea, which [the architecture](../docs/architecture.md) describes: each edge holds a part of every link that it uses, its quota, and decides alone.
-The [glossary](../docs/glossary.md) explains the other words.
+Start with these. They build on one idea, which [the architecture](../docs/internals/architecture.md) describes: each edge holds a part of every link that it uses, its quota, and decides alone.
+The [glossary](../docs/reference/glossary.md) explains the other words.
 
 1. [One rule for counting quota](one-rule-for-counting.md). Every amount that an edge may spend is recorded in a steward's books with a deadline, and only one function can raise it and one can lower it.
 2. [Slack goes where it prevents most false rejects](ladders.md). A link's free capacity goes to the edges where it prevents the most false rejects, judged by the demand that each reports.

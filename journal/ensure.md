@@ -5,7 +5,7 @@
 A correct caller had to handle revisions, incarnations, dates and `data_loss`. The Python example took 151 lines for one reservation, and could not change channel. Of three quick channel changes the first won,
 since the other two named a revision that had passed. A box that was switched off and on could not use its id for a minute. The gate made three calls for each new viewer, and added 3.5 to 3.8 ms at p99.
 
-`Ensure` is RSVP's soft state with a sequence: the caller says what it wants now, and says it again. [The API](../docs/api.md#ensure) has the contract.
+`Ensure` is RSVP's soft state with a sequence: the caller says what it wants now, and says it again. [The API](../docs/coding/api.md#ensure) has the contract.
 
 ## Built from the steps that there were
 

@@ -2,15 +2,15 @@
 
 This was the manual's page. It is kept for its comparisons between releases, and for what the former recovery cost. Its present tense means that release.
 
-[Benchmarking](../docs/benchmarking.md) defines the measures. A figure in bold misses its aim.
+[Benchmarking](../docs/internals/benchmarking.md) defines the measures. A figure in bold misses its aim.
 **Unless a passage says otherwise, it was measured on the fifth release, cadb773**, beside the fourth, f8b4096, on the same input.
 Since then an edge sends more messages, takes 10% more memory for each reservation, and on a trusted disk takes 60% to 70% longer to answer, by `experiments/tip`.
 The [journal](README.md) has the causes and the other runs.
 
 ## False rejects, simulated
 
-These are first decisions, in rejects a million, with a refill of 10 ms and no faults. The policy was tuned on other seeds. The [seer](../docs/false-rejects.md#other-policies) knows the coming demand and has no delay.
-Each scenario is one run of `headroom sim --scenario NAME --edges 400` with `--seed 11`, and one with 12. The releases ran the same traces. The grid's figures are means over [its cells](../docs/false-rejects.md#the-grid), with `-seed 2`.
+These are first decisions, in rejects a million, with a refill of 10 ms and no faults. The policy was tuned on other seeds. The [seer](../docs/concepts/false-rejects.md#other-policies) knows the coming demand and has no delay.
+Each scenario is one run of `headroom sim --scenario NAME --edges 400` with `--seed 11`, and one with 12. The releases ran the same traces. The grid's figures are means over [its cells](../docs/concepts/false-rejects.md#the-grid), with `-seed 2`.
 
 | Workload | 14e712e | f8b4096 | cadb773 | Seer | Requests that wait, with `wait`: f8b4096 | cadb773 |
 | --- | --- | --- | --- | --- | --- | --- |

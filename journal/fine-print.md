@@ -5,7 +5,7 @@ The manual had grown past 40,000 words. These details left it because few users 
 ## The API
 
 - A stranded reservation can be lowered where it lies, whether or not the `Modify` names its path, unless a later option names another route.
-- In an atomic batch, each operation sees the earlier ones, so a `Release` frees room for a later `Reserve`, except on a link that is above a lowered capacity, or where [restored](../docs/api.md#after-a-lost-disk) reservations would still exceed the quota.
+- In an atomic batch, each operation sees the earlier ones, so a `Release` frees room for a later `Reserve`, except on a link that is above a lowered capacity, or where [restored](../docs/coding/api.md#after-a-lost-disk) reservations would still exceed the quota.
 - In giving way, no session is refused that would fit if the lesser classes left, and a lesser one stays only in room that a refused one could not use. An edge may refuse one too many where a group has members of several classes, where it has over 48 rates on the link (fewer past 85 edges on it), where several links of a path lack room, and before `finish-upgrade`.
 - A listing of one tenant has `oneTenant` set, unless the cluster has never had another.
 - At the limit on reservations, reads, `Extend`, changes of rate and releases of live ids still work. Moves may go a sixteenth further, and are then stranded.
@@ -58,7 +58,7 @@ The manual had grown past 40,000 words. These details left it because few users 
 ## The judge
 
 - A group counts once on each link for each edge, at its highest rate. A reservation that is moved leaves its old links at the time in its event, and joins the new ones when its client hears of that.
-- Admits and releases that a lost disk took before a [backup](../docs/recovery.md) had them are counted apart. The edge must answer `data_loss` for such an admit, which stays live until an operator ends the fence. One that was over 100 ms old at the crash fails the run, unless another fault hit that edge or two others after its answer, and between 5 s before the crash and the read. A clean stop or a loss of power may lose nothing.
+- Admits and releases that a lost disk took before a [backup](../docs/concepts/recovery.md) had them are counted apart. The edge must answer `data_loss` for such an admit, which stays live until an operator ends the fence. One that was over 100 ms old at the crash fails the run, unless another fault hit that edge or two others after its answer, and between 5 s before the crash and the read. A clean stop or a loss of power may lose nothing.
 - **With classes, groups and options.** The 95% is of the capacity and of each limit that binds the request's class. A link on which its group already flows needs no room. One option with room makes a rejection false. A path with a link down is judged by its protection.
 - **Admitted on retry.** Out of all false rejects, including those whose reason called for no retry.
 - **A refill.** An extra, from edges without faults. The longest shows how soon refills resumed after a leader was lost.

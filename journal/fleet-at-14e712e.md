@@ -7,7 +7,7 @@ This was the manual's page on fleets. It is kept as the record of those runs, an
 machines the fleet has 4.7 to 6.8 ms, and the worst edge 11 to 18. About half of that is waiting for the core behind the machines' own
 software. Only the first release has run on 400 machines, or with 1,000 edges.
 
-[Benchmarking](../docs/benchmarking.md) defines the figures, and shows how to run on many machines. Latency is in ms throughout, and the
+[Benchmarking](../docs/internals/benchmarking.md) defines the figures, and shows how to run on many machines. Latency is in ms throughout, and the
 baseline is commit 666b45e.
 
 ## Separate machines

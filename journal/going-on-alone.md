@@ -3,7 +3,7 @@
 ## The problem
 
 A cabinet whose power returned before its uplink answered `unavailable` to everything, even on a trusted disk, and its sessions expired. So did one that was only restarted while it was cut off. That broke promise 3 in two everyday faults.
-[The models](models-for-deciding-alone.md) had settled the rules. This entry is about building them, and [the manual](../docs/recovery.md#going-on-alone) says what an operator sees.
+[The models](models-for-deciding-alone.md) had settled the rules. This entry is about building them, and [the manual](../docs/concepts/recovery.md#going-on-alone) says what an operator sees.
 
 ## The quota is in the log, and still in the boot mark
 

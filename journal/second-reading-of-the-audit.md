@@ -26,7 +26,7 @@ A whole run beside other tests had exited with 3, for one false reject in each o
 | 38 ms and more, at a load average of up to 140 on 32 cores | 10 | Eight, with 1 to 967 each. |
 
 The two trials with the fewest were traced. All three rejections were `QUOTA_ON_ITS_WAY` on `tight`, at 94.6% to 95.0%, with a `retryAfter` of 138 or 294 ms. One pair followed an election that no fault had caused.
-Those that were listed in `ruins` and `storm-2`, which were probably confined to three cores as well, mostly came in stalls of 0.5 to 1.1 s. So these are the [slow refills](../docs/false-rejects.md#where-to-expect-them) of a starved steward, on a link that is asked for more than it has.
+Those that were listed in `ruins` and `storm-2`, which were probably confined to three cores as well, mostly came in stalls of 0.5 to 1.1 s. So these are the [slow refills](../docs/concepts/false-rejects.md#where-to-expect-them) of a starved steward, on a link that is asked for more than it has.
 No rule and no policy was changed. A trial has under 100,000 settled requests, so a single false reject fails it, and the audit needs the cores that its README names.
 
 ## Open: a late backup breaks a cursor

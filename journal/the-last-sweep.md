@@ -18,7 +18,7 @@ In each, a regain named the class `call` or `emergency` at an edge that had yet 
 
 Seed 46001016 failed as `ended-early`.
 
-1. An edge was cut off from both backups, and admitted `id1772`. It lost power and its untrusted disk was put back, so the admit was [lost](../docs/guarantees.md#what-is-not-covered).
+1. An edge was cut off from both backups, and admitted `id1772`. It lost power and its untrusted disk was put back, so the admit was [lost](../docs/concepts/guarantees.md#what-is-not-covered).
 2. The old image passed for a power loss, so a late repeat of the Reserve was admitted as a new reservation.
 3. A Modify named a revision of the lost reservation, and got `data_loss`. The checker took that for the end of the new one.
 

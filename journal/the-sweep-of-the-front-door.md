@@ -33,7 +33,7 @@ Chaos ran without a break on the newest commit, in batches of fresh seeds. This 
 | bc1c0bf0 | 1115285, 1119127, 1120715 | `wrong-way` | Giving way | **Open.** A viewer rode on a more important stream, so it took nothing of the link, but it counted toward a class limit. Calls exceeded that limit too, so its cut began with them, and before `finish-upgrade` such a cut spares nothing of a later class. The calls that left for the link's sake made room under the limit. The first guess, that a limit and its link are relieved apart, was wrong. |
 | bc1c0bf0 | 1117844 | `wrong-way` | Giving way | **Open.** The leader changed when 1,515 kbps were still to be refused. The new one chose afresh, and took two sessions that came to 2,877. One of 1,265 that had been refused earlier would then have fitted. |
 | bc1c0bf0 | 1115859 | `revived` | Gate | **Open.** It is what remains of seed 1076923. Both clocks of an edge froze twice within a second, under a wrong wall clock. A peer used its turn by being 206 ms ahead, so its next answer was dropped, and an admit's ttl fell 0.86 s short. The seed passes without the pause. More turns would let a lying edge stop admits more often. |
-| bc1c0bf0 | 1116351 | `stuck` | Chaos | **Open.** After a blackout, only the one edge and a dark machine had the newest plan. The other machines waited 30 s for it, as [designed](../docs/recovery.md), and served after 32 s. Chaos allows 10 s, and was left so. |
+| bc1c0bf0 | 1116351 | `stuck` | Chaos | **Open.** After a blackout, only the one edge and a dark machine had the newest plan. The other machines waited 30 s for it, as [designed](../docs/concepts/recovery.md), and served after 32 s. Chaos allows 10 s, and was left so. |
 | 02127aa4 | 2003655 | `lost` | Edge | Nothing was lost. An edge adopted a new class limit while it was checking in, so its link's quota did not stand in for the limit's, and renewals got `CATCHING_UP` until the steward stated that. Fixed. |
 | 02127aa4 | 2048006 | `shortened` | Gate | **Open.** The same pause as in seed 1115859 dropped the answer that showed a freeze of 26 ms, on a wall clock that was 229 ms behind. The seed passes without the pause. |
 | 02127aa4 | 2040676 | `stuck` | Replica | It looked like seed 1116351, but a replay with more patience showed that this wait had no end. The dark machine's last pings had named the plan too, so each answer of the one edge renewed the wait. A replica on a trusted disk now gives up after 30 s, which is still more than chaos allows. |

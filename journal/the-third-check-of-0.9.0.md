@@ -21,7 +21,7 @@ So the features cost nothing that this run can show. Counted exactly, the core t
 61,384 fresh seeds ran on eight builds, and 14,580 of them had pairs. Nine failed, from eight causes, and none of them lost a reservation or overbooked a link.
 The last build, 3e333d30, had 12,584 of those seeds. One failed: 502016406 is `stuck` after 350 breaks of a cluster of one, which is a listed issue.
 
-One cause was not mended. For seed 501000248, chaos's operator now issues a new folder, and the state that needs this is among [the limits](../docs/limits.md).
+One cause was not mended. For seed 501000248, chaos's operator now issues a new folder, and the state that needs this is among [the limits](../docs/concepts/limits.md).
 
 ## Tests on a starved machine
 

@@ -6,7 +6,7 @@ A model reviewer of 0.7.0 listed the checks that had been loosened around a faul
 | --- | --- |
 | Chaos cloned no lone member on a trusted disk. | It does again, since such a member waits for every node. |
 | The simulated operator issued new folders to machines that could not learn the plan. | It issues none. |
-| A trusted log may go back only if home has heard past it. | That stands. Without a witness the edge forgets, which is a [known issue](../docs/limits.md#a-trusted-disk-does-not-go-back) with a story of its own. |
+| A trusted log may go back only if home has heard past it. | That stands. Without a witness the edge forgets, which is a [known issue](../docs/concepts/limits.md#a-trusted-disk-does-not-go-back) with a story of its own. |
 | No member stays dark during a first founding. | That stands, for a listed wait. Without the restraint, 3 of 900 seeds are `stuck`. |
 | One session of each edge may give way in vain. | Only before `finish-upgrade`, or beside a group of several classes. Both are listed. |
 | No check that an ended reservation stays ended, after a break of a run from an earlier release. | The check is on. Such an edge now refuses to admit that run's lost reservations again, and only that refusal is excused. 1,000 seeds from 97,000,000 pass without the excuse too. |

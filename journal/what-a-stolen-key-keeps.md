@@ -1,6 +1,6 @@
 # What a stolen key keeps
 
-[An edge's key is not the cluster](an-edges-key.md) left some gaps. Each has a test, and is in the [known issues](../docs/known-issues.md#thieves-and-hostile-callers) or the [limits](../docs/limits.md#keys-are-not-stolen). This is what was tried against them.
+[An edge's key is not the cluster](an-edges-key.md) left some gaps. Each has a test, and is in the [known issues](../docs/known-issues.md#thieves-and-hostile-callers) or the [limits](../docs/concepts/limits.md#keys-are-not-stolen). This is what was tried against them.
 [Signed plans](signed-plans.md) have since closed the gaps through which a jury or a machine changed the tokens and the topology.
 
 ## Where an edge's bare word still counts

@@ -1,6 +1,6 @@
 # What chaos covers, as of 0.7.0
 
-[The manual](../docs/simulator.md#chaos) has the invariant. This is the rest.
+[The manual](../docs/internals/simulator.md#chaos) has the invariant. This is the rest.
 
 ## Faults
 
@@ -21,7 +21,7 @@ Some seeds have a theme:
 
 | Share of seeds | Theme |
 | --- | --- |
-| A fifth | Every disk is trusted, and the faults are those of the [fault model's first row](../docs/guarantees.md#the-fault-model), with fibre cuts and changes of topology. Any break or fence fails the seed, and no operator repairs anything. Most end with a blackout after which a minority of the stewards' members stays down, and every other node must be ready within 10 s. |
+| A fifth | Every disk is trusted, and the faults are those of the [fault model's first row](../docs/concepts/guarantees.md#the-fault-model), with fibre cuts and changes of topology. Any break or fence fails the seed, and no operator repairs anything. Most end with a blackout after which a minority of the stewards' members stays down, and every other node must be ready within 10 s. |
 | About a third | Nodes restart on feature version 5 or 6 until the upgrade is finished. |
 | About one in six | Changes, commands and faults are drawn blindly, and all aimed at one edge. |
 | About one in 25 | A backup is cut off until its edge stops sending to it, and the edge then loses its disk. |

@@ -27,7 +27,7 @@ A check as strict as the present one must know the sequence at which the edge wa
 
 Two messages that told of the commit were still on their way, to n1 and n5. They came from the leader's ended run, and the new runs took no witness from them.
 
-The checker is right: a committed entry was replaced. It is the [known issue](../docs/limits.md#a-return-to-a-snapshot-is-declared) of members that are put back and reach no node that remembers more,
+The checker is right: a committed entry was replaced. It is the [known issue](../docs/concepts/limits.md#a-return-to-a-snapshot-is-declared) of members that are put back and reach no node that remembers more,
 which `TestKnownIssueAMemberThatLagsVouchesForThoseThatArePutBack` shows. The run ends at the violation, with no link overbooked by then.
 
 The simulator means to stay out of that case. `putBackAmidFaults` allows for a remaining member that lags, but `putRegionBack` only asks for a witness to something later than the snapshot.

@@ -2958,7 +2958,7 @@ components:
             scheme: bearer
             type: http
 info:
-    description: The calls that an edge or a gateway serves as JSON over HTTP POST. docs/api.md has their rules, and docs/errors.md the reasons of errors.
+    description: The calls that an edge or a gateway serves as JSON over HTTP POST. docs/coding/api.md has their rules, and docs/reference/errors.md the reasons of errors.
     title: Headroom
     version: v1
 openapi: 3.1.0

@@ -2,7 +2,7 @@ package reason
 
 import "google.golang.org/grpc/codes"
 
-// Every reason that there is. docs/errors.md says what each means, and a test holds it to this list.
+// Every reason that there is. docs/reference/errors.md says what each means, and a test holds it to this list.
 // The first of each code is its general one, which an error has unless a later one fits.
 var (
 	InvalidRequest = define("INVALID_REQUEST", codes.InvalidArgument)

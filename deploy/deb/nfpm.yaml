@@ -9,7 +9,7 @@ maintainer: Headroom maintainers <maintainers@headroom.invalid>
 description: |-
   distributed admission controller for bandwidth reservations
   Each access node decides alone from its part of each shared link, and no link
-  is ever overbooked. The package starts nothing: see deploy.md in
+  is ever overbooked. The package starts nothing: see operating/deploy.md in
   /usr/share/doc/headroom/docs.
 license: Apache-2.0
 depends:

@@ -9,7 +9,7 @@ The edge's wall clock was slewed ahead, and 114 ms of the reservation's ttl had 
 | 6.807 s | 6.964 s | It left the reservation out, as past its expiry but not yet due, and was marked `incomplete`. |
 | 6.898 s, after a restart | 6.916 s | It showed the reservation, which truly had 48 ms to run. |
 
-Both answers were right. In between an expiry and its due time, [an edge cannot tell whether a reservation has ended](../../docs/guarantees.md#time).
+Both answers were right. In between an expiry and its due time, [an edge cannot tell whether a reservation has ended](../../docs/concepts/guarantees.md#time).
 It keeps the room, a Get gives `unavailable`, and `incomplete` says that reservations may be missing. It had claimed no end, so it had logged none, and its time was free to start again lower.
 
 The checker was wrong. It is stricter than the manual, and takes even an incomplete listing as the edge's word on its own log, unless the edge is catching up. That overlooked the overdue.

@@ -1,6 +1,6 @@
 # What stays open in Rx
 
-**Found by** model testers, and while [Rx was redesigned](../rx-acts-on-the-edges-record.md). Each has a test, and is in [the known issues](../../docs/known-issues.md) or [the limits](../../docs/limits.md).
+**Found by** model testers, and while [Rx was redesigned](../rx-acts-on-the-edges-record.md). Each has a test, and is in [the known issues](../../docs/known-issues.md) or [the limits](../../docs/concepts/limits.md).
 
 | What | Why it stays |
 | --- | --- |

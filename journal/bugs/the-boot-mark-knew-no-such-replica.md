@@ -7,7 +7,7 @@ One seed ended with `ledgers-differ`, after two members had each led a steward i
 3. Its process was killed, and its disk was put back in place to before the vote. The leader was cut off.
 4. It probed, made do with a bare majority after a second, and voted for the other member in the same term.
 
-**That is outside [the guarantees](../../docs/guarantees.md):** a trusted disk went back in place across a reboot, and no node that knew better answered. Files that are restored by hand are noticed, and set the replica aside.
+**That is outside [the guarantees](../../docs/concepts/guarantees.md):** a trusted disk went back in place across a reboot, and no node that knew better answered. Files that are restored by hand are noticed, and set the replica aside.
 
 **Cause.** Chaos allows such a fault only where the boot mark shows it, and took a node that has been ready in this boot to have a mark of every log. A mark has only the logs that this boot has had.
 It now also demands that every replica of the image is on the disk that the image replaces. The seed was not replayed, since leaving the fault out changes all that follows.

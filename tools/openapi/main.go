@@ -21,7 +21,7 @@ const ours = `
 info:
   title: Headroom
   version: v1
-  description: The calls that an edge or a gateway serves as JSON over HTTP POST. docs/api.md has their rules, and docs/errors.md the reasons of errors.
+  description: The calls that an edge or a gateway serves as JSON over HTTP POST. docs/coding/api.md has their rules, and docs/reference/errors.md the reasons of errors.
 security: [{token: []}, {}]
 securitySchemes:
   token: {type: http, scheme: bearer}

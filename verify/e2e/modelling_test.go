@@ -24,7 +24,7 @@ func block(t *testing.T, page, start string) string {
 
 func TestTheManualsInventoryGoesThroughACutAndItsRepair(t *testing.T) {
 	t.Parallel()
-	inventory := writeFile(t, block(t, "modelling.md", "max_ttl"))
+	inventory := writeFile(t, block(t, "operating/modelling.md", "max_ttl"))
 	whole, cut := succeeds(t, "route", inventory), succeeds(t, "route", inventory, "--down", "river")
 	network, err := topology.Parse("routed", []byte(whole))
 	check(t, err)
@@ -41,7 +41,7 @@ func TestTheManualsInventoryGoesThroughACutAndItsRepair(t *testing.T) {
 
 	out, err := apply(cut, "--dry-run")
 	check(t, err)
-	check(t, unless(strings.Contains(out, block(t, "modelling.md", "OVERFILLED")), "the dry run differs from the manual:\n%s", out))
+	check(t, unless(strings.Contains(out, block(t, "operating/modelling.md", "OVERFILLED")), "the dry run differs from the manual:\n%s", out))
 	out, err = apply(cut, "")
 	check(t, unless(err != nil && strings.Contains(out, "sessions end"), "a change that strands a session was not refused:\n%s", out))
 

@@ -41,7 +41,7 @@ func steal(c *cluster, edge string) (*peer.Transport, *plan.Plan) {
 // startRobbed runs the manual's inventory, and gives a thief the key of olt-3.
 func startRobbed(t *testing.T) (c console, text string, thief *peer.Transport, p *plan.Plan) {
 	t.Parallel()
-	text = block(t, "modelling.md", "max_ttl")
+	text = block(t, "operating/modelling.md", "max_ttl")
 	network, err := routing.Parse("inventory", []byte(text))
 	check(t, err)
 	c = console{startCluster(t, network)}

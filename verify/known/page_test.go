@@ -11,7 +11,7 @@ import (
 
 const (
 	bugsPage   = "docs/known-issues.md"
-	limitsPage = "docs/limits.md"
+	limitsPage = "docs/concepts/limits.md"
 	eitherPage = bugsPage + " or " + limitsPage
 )
 

@@ -1,4 +1,4 @@
-// A reservation that follows one screen's wishes, on Ensure. docs/clients.md has the rules that every client follows.
+// A reservation that follows one screen's wishes, on Ensure. docs/coding/clients.md has the rules that every client follows.
 
 import { setTimeout as delay } from "node:timers/promises";
 import { CallError, type Client } from "./client.js";

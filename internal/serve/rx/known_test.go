@@ -7,7 +7,7 @@ import (
 	"github.com/fiorix/go-diameter/v4/diam"
 )
 
-// These pass for as long as the issues in docs/known-issues.md and docs/limits.md show.
+// These pass for as long as the issues in docs/known-issues.md and docs/concepts/limits.md show.
 
 func TestKnownIssueAProgramAtAnRxPeersAddressPassesForIt(t *testing.T) {
 	for listed, isAway := range map[string]bool{"pcscf.test=127.0.0.1": true, "pcscf.test=127.0.0.0/31": false} {

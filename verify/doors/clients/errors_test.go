@@ -22,7 +22,7 @@ import (
 )
 
 func TestTheManualListsJustTheReasonsThatThereAre(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/errors.md")
+	page, err := os.ReadFile("../../../docs/reference/errors.md")
 	rig.Check(t, err)
 	var listed, all []string
 	for _, row := range regexp.MustCompile("(?m)^\\| `([A-Z_]+)` \\| `([a-z_]+)` \\|").FindAllStringSubmatch(string(page), -1) {

@@ -13,7 +13,7 @@ import (
 
 // recipe returns the manual's program in a language.
 func recipe(language string) (string, error) {
-	page, err := os.ReadFile("../../../docs/clients.md")
+	page, err := os.ReadFile("../../../docs/coding/clients.md")
 	_, block, _ := strings.Cut(string(page), "```"+language+"\n")
 	block, _, _ = strings.Cut(block, "```")
 	return block, err

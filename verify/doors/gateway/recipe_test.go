@@ -13,7 +13,7 @@ import (
 // recipe returns the first block in some language after a heading of the manual's recipes.
 func recipe(t *testing.T, heading, language string) string {
 	t.Helper()
-	page, err := os.ReadFile("../../../docs/recipes.md")
+	page, err := os.ReadFile("../../../docs/coding/recipes.md")
 	rig.Check(t, err)
 	_, section, _ := strings.Cut(string(page), "# "+heading+"\n")
 	_, block, found := strings.Cut(section, "```"+language+"\n")

@@ -19,7 +19,7 @@ import (
 
 func TestTheManualsStandbyGetsAFolder(t *testing.T) {
 	t.Parallel()
-	page, err := os.ReadFile("../../../docs/standby.md")
+	page, err := os.ReadFile("../../../docs/operating/standby.md")
 	rig.Check(t, err)
 	example := regexp.MustCompile("(?s)```yaml\n(.*?)```").FindSubmatch(page)[1]
 	file := rig.WriteFile(t, "network.yaml", "max_ttl: 1h\ntrust_disk: false\nlinks: [{id: l, capacity: 1Gbps}]\n"+string(example)+"    peer: 10.0.0.7:7100\n    api: 10.0.0.7:7101\n    paths: {p: [l]}\n")

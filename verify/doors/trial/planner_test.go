@@ -137,7 +137,7 @@ func (n *network) throughNATS() (lines []string) {
 // answersTheManualsQuestion runs the manual's jq commands, about today.
 func answersTheManualsQuestion(t *testing.T, lines string) {
 	rig.Installed(t, "jq")
-	manual, err := os.ReadFile("../../../docs/planning.md")
+	manual, err := os.ReadFile("../../../docs/operating/planning.md")
 	rig.Check(t, err)
 	script := strings.Join(regexp.MustCompile("(?s)jq -.*?events.jsonl[^\n]*").FindAllString(string(manual), -1), "\n")
 	var first event
