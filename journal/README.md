@@ -323,6 +323,7 @@ An entry that is **superseded** describes a design that is gone. One that is **p
 - [What the fixes cost one edge](what-the-fixes-cost-an-edge.md)
 - [What the fixes to the policy cost](policy-fixes-measured.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [The release on separate machines](the-release-on-separate-machines.md)
 - [400 edges beside steward machines, and the 1,000 that were not run](fleet-with-steward-machines.md)
 - [One edge on one core, against the release f8b4096](edge-against-f8b4096.md)
 - [What breaks first at 10,000 edges](ten-thousand-edges.md)
