@@ -13,7 +13,7 @@ Each steward checks those rates against the requests that it hears of, and learn
 | Tight | Free capacity goes where it prevents most false rejects, in the sizes that callers ask for. An edge that has just had a request holds more while its clump is likely to go on, and briefly keeps what a release frees if callers tend to ask again. Under 93%, small requests count for a little more than large ones, and those that also cross a link past 95% count for a tenth. |
 | Full, from about 96% | A request that finds no slack gets `LINK_FULL`, and nothing is fetched for it. Retries would otherwise take all the slack, and every request would have to wait. At most half of an edge's requests are refused so, but quiet edges do get worse odds than busy ones. This stops when the link eases, or the steward stops answering. |
 | Overloaded, from about 97.5% | Every edge also turns requests away with the probability that one central counter would give for their size. The link keeps up to 4% free for fair odds. |
-| One sharer | Up to a fill of 45% the edge's quota stays within 55% of the link, or of what [fences](../docs/concepts/recovery.md#after-a-break) leave of it, so that all of its sessions can renew after a lost disk. It goes past that to hold one large request, once two of that size have come within ten minutes. Past 48% it holds about three quarters of what is free, or up to a tenth of the link if its disk is not trusted, and at least two of its largest requests. It can use that while cut off. |
+| One sharer | Up to a fill of 45% the edge's quota stays within 55% of the link, or of what [fences](../docs/concepts/recovery.md#unclean-recovery) leave of it, so that all of its sessions can renew after a lost disk. It goes past that to hold one large request, once two of that size have come within ten minutes. Past 48% it holds about three quarters of what is free, or up to a tenth of the link if its disk is not trusted, and at least two of its largest requests. It can use that while cut off. |
 
 Quota for moves after a fibre cut, and for the more important classes, comes before all of this. A request that cannot fit is told that
 quota is on its way at most once in a row, and then that the link is full.
