@@ -9,7 +9,7 @@ A steward can free only what the silent edge has given up beforehand, since it c
 
 ## The design
 
-[The architecture](../docs/internals/architecture.md#two-deadlines) has the three rules. These are the choices that the model left open.
+[The architecture](../docs/internals/protocols.md#two-deadlines) has the three rules. These are the choices that the model left open.
 
 **The edge alone sets its allowance.** A raise takes nothing from the pool, so the steward has nothing to decide, and the policy does not know of allowances. Two running totals, raised and lowered, make loss and reordering harmless as they do for quota.
 Both start at zero, which stands for a whole allowance. So a new account, an older ledger and a network without `short_ttl` need no special case, and encode no more bytes.

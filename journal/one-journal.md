@@ -6,7 +6,7 @@
 
 ## The design
 
-The journal is a redo log of bytes, in front of the files that 0.8.0 has. [The architecture](../docs/internals/architecture.md#one-journal) has its rules.
+The journal is a redo log of bytes, in front of the files that 0.8.0 has. [The architecture](../docs/internals/storage.md#one-journal) has its rules.
 
 | Option | Verdict |
 | --- | --- |
