@@ -5,7 +5,7 @@ The manual had grown past 40,000 words. These details left it because few users 
 ## The API
 
 - A stranded reservation can be lowered where it lies, whether or not the `Modify` names its path, unless a later option names another route.
-- In an atomic batch, each operation sees the earlier ones, so a `Release` frees room for a later `Reserve`, except on a link that is above a lowered capacity, or where [restored](../docs/coding/api.md#after-a-lost-disk) reservations would still exceed the quota.
+- In an atomic batch, each operation sees the earlier ones, so a `Release` frees room for a later `Reserve`, except on a link that is above a lowered capacity, or where [restored](../docs/coding/retries.md#after-a-lost-disk) reservations would still exceed the quota.
 - In giving way, no session is refused that would fit if the lesser classes left, and a lesser one stays only in room that a refused one could not use. An edge may refuse one too many where a group has members of several classes, where it has over 48 rates on the link (fewer past 85 edges on it), where several links of a path lack room, and before `finish-upgrade`.
 - A listing of one tenant has `oneTenant` set, unless the cluster has never had another.
 - At the limit on reservations, reads, `Extend`, changes of rate and releases of live ids still work. Moves may go a sixteenth further, and are then stranded.

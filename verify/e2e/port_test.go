@@ -79,7 +79,7 @@ func TestThePortPassesH2spec(t *testing.T) {
 }
 
 // Each proxy takes plain HTTP/2 on the socket h2, and HTTP/1.1 on the socket h1. It checks the edge's certificate,
-// has what docs/coding/api.md gives it, and is otherwise left at its defaults. Debian's nginx then offers no TLS above 1.2.
+// has what docs/reference/api.md gives it, and is otherwise left at its defaults. Debian's nginx then offers no TLS above 1.2.
 // HAProxy also shares its connections, so that it sends gRPC and JSON down the same ones.
 // It gives a health check no longer than its interval to connect, and makes the first at once.
 var proxies = map[string]struct {

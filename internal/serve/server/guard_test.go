@@ -42,7 +42,7 @@ func (s *stub) addTokens() {
 	})
 }
 
-// neededRoles lists every method of the services, with the role that docs/coding/api.md gives it.
+// neededRoles lists every method of the services, with the role that docs/operating/credentials.md gives it.
 func neededRoles() map[string]plan.Role {
 	needs := map[string]plan.Role{}
 	add := func(service grpc.ServiceDesc, role plan.Role) {

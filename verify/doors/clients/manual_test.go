@@ -49,7 +49,7 @@ func TestTheManualsSetTopBox(t *testing.T) {
 func TestThePythonExample(t *testing.T) {
 	t.Parallel()
 	python := languages[1].command(t)[0]
-	url, credential := startSecuredEdge(t)
+	url, credential := rig.StartSecuredEdge(t)
 	example := []string{"-I", "../../../examples/renew.py", url, "tv1", "iptv", "--credential", credential, "--ttl", "3"}
 	said, err := rig.Run(python, append(example, "--channels", "news", "sport", "--seconds", "4")...)
 	rig.Check(t, err)

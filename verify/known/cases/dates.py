@@ -7,7 +7,7 @@ def made_now():
 
 
 def give_dates(rig):
-    """Has a rig's caller follow docs/coding/api.md: a Reserve that is asked for its date is sent again with one."""
+    """Has a rig's caller follow docs/coding/retries.md: a Reserve that is asked for its date is sent again with one."""
     undated = rig.call
 
     def call(edge, method, /, *more, **body):
