@@ -1,5 +1,5 @@
 # Prometheus alert rules for Headroom. Scrape every edge's /metrics as the job "headroom".
-# Each alert has a row in the runbook, docs/operating/runbook.md.
+# docs/operating/monitoring.md says what to do about each alert.
 groups:
   - name: headroom-edges
     rules:

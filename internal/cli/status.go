@@ -194,7 +194,11 @@ func printCluster(w io.Writer, c *v1.GetClusterResponse, all bool) error {
 		fmt.Fprintf(w, "A power loss would fence the quota of %s of the edges for up to %s, or until 'headroom fence end'.\n",
 			count, topology.FormatDuration(c.LongestFreeze.AsDuration()))
 	}
-	fmt.Fprintf(w, "Rejects since edges started, as last reported: %s.\n\n", rejectsInWords(c.Rejects))
+	fmt.Fprintf(w, "Rejects since edges started, as last reported: %s.\n", rejectsInWords(c.Rejects))
+	if len(c.Problems) == 0 {
+		fmt.Fprintln(w, "No problems were found.")
+	}
+	fmt.Fprintln(w)
 
 	var hidden []string
 	// show returns how many of n things to print, and notes the rest.

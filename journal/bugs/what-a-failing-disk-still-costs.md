@@ -11,6 +11,6 @@ It does not show that no fix exists. A start could keep the files and go on as a
 
 ## Refusals on a disk that another file has filled
 
-`events-read-as-gone-after-a-full-disk-is-freed` sometimes ends unproven, since its Reserves are refused for 30 s. That is the [stated share](../../docs/operating/deploy.md#disk-space) of a small disk, and no stall.
+`events-read-as-gone-after-a-full-disk-is-freed` sometimes ends unproven, since its Reserves are refused for 30 s. That is the [stated share](../../docs/operating/settings.md#disk-space) of a small disk, and no stall.
 The other file leaves the node the 24 MiB that it had. The log shrinks to about 8.5 MiB, and 15 MiB stay free for its two copies. The ids of the last minute's 100,000 to 115,000 sessions fill that share, and the case makes 110,000.
 With 120,000, 0.7.0 refused from about 115,000 on, and this release from about 103,000 on, both before and after its changes to volumes (one run each, side by side). In six other runs it took over 111,000. New ids were admitted again as the old ones lapsed, a minute after the load began.

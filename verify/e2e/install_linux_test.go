@@ -57,6 +57,7 @@ func TestInstallUpgradeAndPurgeThePackage(t *testing.T) {
 	if sums := runIn(t, dist, nil, "shasum", "-c", "SHA256SUMS"); !strings.Contains(sums, ".deb: OK") {
 		t.Fatalf("the package has no checksum:\n%s", sums)
 	}
+	installsFromTheArchive(t, dist)
 	debs, err := filepath.Glob(filepath.Join(dist, "*.deb"))
 	check(t, err)
 

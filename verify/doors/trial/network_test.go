@@ -170,7 +170,7 @@ services: [{id: down, from: [hub]}]
 }
 
 func TestTheManualsTopologyIsOnTrialWhereItSays(t *testing.T) {
-	manual, err := os.ReadFile("../../../docs/operating/planning.md")
+	manual, err := os.ReadFile("../../../docs/operating/trial.md")
 	rig.Check(t, err)
 	_, example, _ := strings.Cut(string(manual), "```yaml")
 	example, _, _ = strings.Cut(example, "```")
