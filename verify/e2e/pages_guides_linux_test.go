@@ -158,7 +158,7 @@ func rehearsesAShortTTL(r *reader) {
 	r.sees("headroom topology | sed 's/^short_ttl.*/short_ttl: 10s/; s/^lease.*//' > short.yaml; echo 'lease: 5s' >> short.yaml; headroom apply --yes short.yaml")
 	r.reserves("film", "edge-001", "--path iptv --rate 8Mbps")
 	r.runs("power-off")
-	r.holds("film")
+	r.keepsTheFilm()
 }
 
 func rehearsesACut(r *reader) {

@@ -37,7 +37,7 @@ func (r *reader) hasAFilm(network string) {
 func (r *reader) hasRecovered() {
 	r.t.Helper()
 	r.isDone()
-	r.holds("film")
+	r.keepsTheFilm()
 	r.reserves("rest", "edge-002", "--path iptv --rate 350Mbps")
 }
 
@@ -172,7 +172,7 @@ func waitsForABackup(r *reader) {
 func givesUpABackup(r *reader) {
 	waitsForABackup(r)
 	r.runs("attest edge-001 --dir", "The wait is over")
-	r.holds("film")
+	r.keepsTheFilm()
 	r.watches("status edge-001", "fenced")
 }
 
@@ -181,7 +181,7 @@ func vouchesForADisk(r *reader) {
 	r.runs("--disk-intact", "The wait is over")
 	r.watches("status edge-001", "is ready")
 	r.sees("headroom fence end edge-001", "There is no fence")
-	r.holds("film")
+	r.keepsTheFilm()
 }
 
 func endsAFence(r *reader) {
@@ -284,7 +284,7 @@ func mendsAPair(r *reader) {
 	r.sees("headroom status", "'headroom attest edge-001")
 	r.runs("attest", "The wait is over")
 	r.sees("headroom fence end edge-001", "have ended")
-	r.holds("film")
+	r.keepsTheFilm()
 }
 
 func revokesAKey(r *reader) {

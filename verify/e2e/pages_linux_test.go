@@ -242,9 +242,9 @@ func (r *reader) reserves(id, edge, terms string) {
 	r.sees("headroom reserve "+id+" --dir prod --ttl 1h --edge "+edge+" "+terms, id)
 }
 
-func (r *reader) holds(id string) {
+func (r *reader) keepsTheFilm() {
 	r.t.Helper()
-	r.sees("headroom get "+id+" --dir prod --edge edge-001", id)
+	r.sees("headroom get film --dir prod --edge edge-001", "film")
 }
 
 // allWell is what status says when it names no problem.

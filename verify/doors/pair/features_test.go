@@ -22,6 +22,7 @@ func TestTheManualsStandbyGetsAFolder(t *testing.T) {
 	page, err := os.ReadFile("../../../docs/operating/standby.md")
 	rig.Check(t, err)
 	example := regexp.MustCompile("(?s)```yaml\n(.*?)```").FindSubmatch(page)[1]
+	example = regexp.MustCompile("(?m)^   ").ReplaceAll(example, nil) // It is in a list.
 	file := rig.WriteFile(t, "network.yaml", "max_ttl: 1h\ntrust_disk: false\nlinks: [{id: l, capacity: 1Gbps}]\n"+string(example)+"    peer: 10.0.0.7:7100\n    api: 10.0.0.7:7101\n    paths: {p: [l]}\n")
 	dir := t.TempDir()
 	out, err := rig.Run(rig.Binary, "init", "--topology", file, "--dir", dir)
