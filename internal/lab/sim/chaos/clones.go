@@ -143,4 +143,7 @@ func (t *trial) giveNodeAway(old *world.Machine, im *image, exact bool) {
 	default:
 		t.lose(m, lost, nil)
 	}
+	if im != nil {
+		t.bringOrders(m, im)
+	}
 }

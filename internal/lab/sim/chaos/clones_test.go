@@ -20,6 +20,22 @@ func TestNodesLoseTheirBarsAfterALoneMemberIsCloned(t *testing.T) {
 	}
 }
 
+func TestAnOrderToBreakGoesWithACopyOfTheDiskThatHasIt(t *testing.T) {
+	for _, exact := range []bool{false, true} {
+		for _, takenAfter := range []bool{false, true} {
+			trial := newTrial(0, nil)
+			trial.enrol(trial.Machines, 0)
+			old := trial.Machines[0]
+			before := trial.imageOf(old)
+			trial.Check.Insists(old)
+			trial.giveNodeAway(old, map[bool]*image{false: before, true: trial.imageOf(old)}[takenAfter], exact)
+			if got := trial.Check.Insisting(trial.Machines[0]); got != takenAfter {
+				t.Errorf("exact %v, taken after the order %v: the new machine has the order: %v", exact, takenAfter, got)
+			}
+		}
+	}
+}
+
 func TestASpanFromZeroIsRefused(t *testing.T) {
 	defer func() {
 		if recover() == nil {

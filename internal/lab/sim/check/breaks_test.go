@@ -215,7 +215,27 @@ func TestEachBreakAndEachExitNeedsAFault(t *testing.T) {
 		h.edge, h.edge.Stage = shown, then
 		h.checker.Stepped(original, h)
 	}
+	// The original goes on alone, and its clone breaks as run 3. The original then shows a number, or none, and the clone breaks again.
+	breakBesideOriginal := func(h *history, number unit.RunNumber) {
+		original := h.Machines[0]
+		h.checker.Crashed(original)
+		h.edge.Run, h.edge.Written.Run = 0, 100
+		h.step()
+		alone := h.edge
+		h.edge.Run = 2
+		clone(h)
+		cloned := h.edge
+		h.edge = alone
+		h.edge.Run, h.edge.Written.Number = number, max(number, alone.Written.Number)
+		h.checker.Stepped(original, h)
+		h.edge, h.edge.Run = cloned, 4
+		h.checker.Crashed(h.Machines[0])
+		h.restart(h.edge.Saved)
+	}
 	judge(t, []story{
+		{"a clone's second beside an original that is alone", check.NeedlessBreak, func(h *history) { breakBesideOriginal(h, 0) }},
+		{"the same once that has an earlier number", check.NeedlessBreak, func(h *history) { breakBesideOriginal(h, 2) }},
+		{"the same once it has a later one", "", func(h *history) { breakBesideOriginal(h, 4) }},
 		{"a break for no reason", check.NeedlessBreak, func(h *history) { h.restart(h.edge.Saved) }},
 		{"two for one", check.NeedlessBreak, func(h *history) { h.breakAt(h.edge.Saved); h.restart(h.edge.Saved) }},
 		{"one for a trusted disk's power loss", check.NeedlessBreak, func(h *history) { reboot(h, plan.TrustAlways) }},

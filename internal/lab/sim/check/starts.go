@@ -47,11 +47,14 @@ func (c *Checker) followRun(p *process) {
 	if e.machines[p.machine] = c.world.Time(); !p.decided() {
 		return
 	}
-	if _, known := e.runs[now.Run]; !known {
+	switch was, known := e.runs[now.Run]; {
+	case !known:
 		e.runs[now.Run] = run{len(e.runs), p.began, p.view.From, p.view.Run == 0 && now.Number != 0}
 		if p.view.Verdict == view.Mirrored {
 			c.Counts.Takeovers++
 		}
+		c.excuseOthers(p)
+	case was.alone && now.Number > e.newest: // It has taken its number, which puts it after the runs that began meanwhile.
 		c.excuseOthers(p)
 	}
 	p.run, e.newest = now.Run, max(e.newest, now.Number)
