@@ -21,10 +21,7 @@ func (l *leader) takeNumber(s *session, machine unit.NodeID, m *wire.TakeNumber)
 	}
 	r, forgotten := l.ahead.Register(s.node), l.mayHaveForgotten(s.node, m.Seen)
 	if repeat := r != nil && r.Numbered.ID == m.Run; !repeat && l.mayStart(s.node, machine, m.Ground, forgotten) {
-		l.do(ledger.Op{TakeNumber: &ledger.Numbering{
-			Node: s.node, Run: m.Run, Seen: m.Seen, Generation: l.name.Generation, Heard: s.caller,
-			Presumed: l.presumedBackups(s.node, forgotten), Key: l.ahead.Inherited.KeyOf(s.node), On: wire.HalvesOf(s.node, machine),
-		}})
+		l.number(s, machine, m.Run, m.Seen, forgotten)
 	}
 	if s.inTouch && l.ahead.Current(s.caller) == nil {
 		l.loseTouch(s)
@@ -32,6 +29,21 @@ func (l *leader) takeNumber(s *session, machine unit.NodeID, m *wire.TakeNumber)
 	l.send(s, l.register(s.node, forgotten))
 	if !s.inTouch && l.ahead.Newest(s.node).ID == m.Run { // This saves the run a round trip before its check-in.
 		l.sendStanding(s)
+	}
+}
+
+func (l *leader) number(s *session, machine unit.NodeID, run unit.RunID, seen unit.RunNumber, forgotten bool) {
+	l.do(ledger.Op{TakeNumber: &ledger.Numbering{
+		Node: s.node, Run: run, Seen: seen, Generation: l.name.Generation, Heard: s.caller,
+		Presumed: l.presumedBackups(s.node, forgotten), Key: l.ahead.Inherited.KeyOf(s.node), On: wire.HalvesOf(s.node, machine),
+	}})
+}
+
+// recordNumber is for a run that checks in with a number which this ledger lacks, since a lone member gave that and was then
+// cloned or put back. The register must still name the run and its machine, for the holders go by those.
+func (l *leader) recordNumber(s *session, machine unit.NodeID, run unit.Mark) {
+	if l.isHomeOf(s.node) && run.Number > l.ahead.Newest(s.node).Number && run.Number.Generation() == l.name.Generation {
+		l.number(s, machine, run.Run, run.Number-1, l.mayHaveForgotten(s.node, 0))
 	}
 }
 

@@ -79,7 +79,7 @@ func (l *leader) receive(machine unit.NodeID, m wire.Message) {
 	case *wire.ListBackups:
 		l.listBackups(l.session(from), m)
 	case *wire.CheckIn:
-		l.checkIn(l.session(from), m)
+		l.checkIn(l.session(from), machine, m)
 	case *wire.Report:
 		l.hear(l.session(from), m)
 	case *wire.FounderBid:
@@ -103,12 +103,13 @@ func (l *leader) standing(s *session) *wire.Standing {
 	return m
 }
 
-func (l *leader) checkIn(s *session, m *wire.CheckIn) {
+func (l *leader) checkIn(s *session, machine unit.NodeID, m *wire.CheckIn) {
 	if !l.site.Clock.Trusted() || l.withholds(s.node) && l.site.otherEdge(s.node) { // One that is draining has quota to return.
 		return
 	}
 	a := l.ahead.Account(s.node)
 	if repeat := a != nil && l.ahead.Current(ledger.Caller{Node: s.node, Epoch: a.Epoch, Run: m.Mark.Run}) != nil; !repeat {
+		l.recordNumber(s, machine, m.Mark)
 		l.tick()
 		if !l.free(ledger.Op{CheckIn: &ledger.CheckIn{Node: s.node, Request: *m, Term: l.horizonCovering(s.node, m.Until), Outlasts: l.outlastsFence(s.node, m.Until)}}) {
 			l.sendStanding(s)

@@ -1,0 +1,24 @@
+# A run could never pair, because its home had not numbered it
+
+Chaos seeds 700103503 and 700200159 ended `stuck` at be2a78f5: two of the first 3,000 with pairs. A leader said for a minute that "the edge's home has yet to agree".
+
+**The history.** The only steward machine was cloned. The original gave a starting edge its run number, and the clone then won the canvass and checked that run in.
+That is allowed. A number is no promise, so nothing spoke against the clone's books, and a check-in is refused only for a number that is too low.
+
+**Cause.** The account then named the run, and the register did not. Pairs had since put two more things into the register, both on the belief that home has numbered every run that it checks in.
+
+- It takes a change of holders only from the numbered run. So the run could not pair until it was restarted.
+- A check-in makes the numbered run's machine the only holder. That was now an earlier run's machine. If the standby had taken over, home listed the old leader, which then got a number and broke while the standby was serving. Chaos had not met this, and reading the code for the first fault found it.
+
+**Fix.** Before home checks in a run whose number is of its own generation and higher than any that it knows, it records that number for the run and the machine that asks.
+
+| Option | Verdict |
+| --- | --- |
+| **Record the number with the operation that gives one** | Chosen. No format or rule of the ledger changes, so it also covers a run that checks in at feature version 7 and gets a standby later. |
+| Name the machine in the ledger's check-in | A new field, which cannot be used at feature version 7. |
+| Let the account's run change the holders too | It mends only the first fault. |
+| Have the edge ask for a new number, as after a refounding | Home would have to tell it to, and an edge of 0.8.0 would not. |
+
+**What is left.** If the clone has given the very same number to another start of the edge, the register goes on naming that one. Both halves, or two twins, would have to be starting during the canvass. This was argued only, and no seed has shown it.
+
+**Tests.** `TestARunPairsWhoseNumberItsHomeHasForgotten` ends `stuck` without the fix, and `TestARunWhoseNumberItsHomeHasForgottenIsTheOnlyHolder` ends in `needless-break`.
