@@ -51,4 +51,4 @@ The test is `TestKnownIssueAStewardThatHasBegunToShrinkToAPairNeedsBoth`.
 An incarnation is named by a time, 0.5 to 1 s after the last one's at least. A cluster of one broke 177 times in 64 s, so its names ran over a minute ahead, and it doubts until `max_ttl` after the last.
 Going by the clock would end the doubt early if the clock had been set back, and such a cluster has no peer to tell the two apart. So it waits in both.
 
-The test is `TestKnownIssueBreaksUnderASecondApartProlongTheDoubtOfAClusterOfOne`.
+This has [since been fixed](bugs/quick-breaks-ran-ahead-of-the-clock.md).

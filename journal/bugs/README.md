@@ -193,6 +193,7 @@ A story is listed once, under the subject of its title.
 - [On a disk that something else had filled, the logs gave their spares to nobody](spares-given-to-nobody.md)
 - [One dropped sync passed for a torn end](one-dropped-sync-passed-for-a-torn-end.md)
 - [One flipped bit discarded sound admits](one-flipped-bit-discarded-sound-admits.md)
+- [Quick breaks took an edge's incarnations ever further ahead of its clock](quick-breaks-ran-ahead-of-the-clock.md)
 - [Rebooting a cabinet that was cut off made it answer nothing](a-clean-stop-ended-going-on-alone.md)
 - [Replacing disks in turn lost everything](close-on-stale-word.md)
 - [Sessions lapse on a link that drained while its edge was cut off](a-cut-before-a-power-loss.md)
@@ -433,6 +434,7 @@ A story is listed once, under the subject of its title.
 - [A restore by rsync passed for the trusted disk](an-rsync-restore-passed-for-the-trusted-disk.md)
 - [A second refounding brought back reservations that an operator had dropped](second-refounding-revives-dropped.md)
 - [A steward that was refounded on edges fenced only their own links](refounded-by-an-outline.md)
+- [A run could never pair, because its home had not numbered it](home-had-not-numbered-the-run.md)
 - [A steward's only member and its clone both granted](lone-member-cloned.md)
 - [A stray heartbeat lifted an original over its bar](a-stray-heartbeat-lifted-an-original-over-its-bar.md)
 - [A trusted clone of a lone member granted twice](a-trusted-clone-of-a-lone-member-granted-twice.md)
@@ -782,6 +784,7 @@ A story is listed once, under the subject of its title.
 - [Expired sessions crashed the race detector](expired-sessions-crashed-the-race-detector.md)
 - [In `headroom up`, a slow clean stop held up every other fault](a-slow-stop-held-up-other-faults.md)
 - [The audit counted an id as live between two of its uses](a-starved-load-reused-its-ids.md)
+- [The checker called two rightful breaks needless](two-breaks-that-were-called-needless.md)
 - [The checker saw only part of a new limit's quota](the-checker-halved-a-new-limits-quota.md)
 - [The checker took an old disk's lone run for a part of a backup's copy](an-old-disks-lone-run-ranked-inside-a-copy.md)
 - [The checker took the origin of a wait for a term](the-checker-took-a-waits-origin-for-a-term.md)

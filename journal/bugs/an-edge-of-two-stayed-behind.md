@@ -9,3 +9,15 @@ The remedy is a new folder for the node that is behind. Chaos's operator already
 It now issues a folder 20 s after the faults, and only to a node with an unsealed plan for which exactly one node, an edge, has the news of the removal. The cluster must still come back whole, within the same minute.
 
 `TestKnownIssueAnEdgeOfTwoThatMissedTheMachinesRemovalStaysBehind` shows the issue, the remedy and both ways to avoid it.
+
+## A second attempt
+
+A new folder is an operator's remedy, so a model looked again for a fix in the product.
+
+| Option | What came of it |
+| --- | --- |
+| Believe a jury of one, once the machines have failed to answer | Built, by dropping the second vote from `tallyPlan`. The edge then took the plan. But `TestOneKeyGivesAMachineFromBeforeSigningNoPlan` failed: one stolen edge's key could give a node any topology. Undone. |
+| Have the machine tag the plan that removes it, for the absent edge to check | That is a new field, and at feature version 7 nothing new may be sent. At 8 the plan is signed, which already ends the problem. |
+| Have `apply` refuse to remove the last machine while one of two edges is away | Not built. It refuses what 0.8.0 allows, and an edge that later goes back to its old folder is in the same state. |
+
+So the problem stays until `finish-upgrade`, and so does the remedy in chaos. The summary counts each folder that it issues.
