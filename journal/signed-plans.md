@@ -119,10 +119,26 @@ These were weighed and not built:
 - **A fleet could want a second speaker for each directory.** Beside one node that lags it would then miss changes, and in a cluster of two the thief could hold back its own revocation. Signing the directory is the real cure, and needs an admin's public key in every caller's credential.
 - **A credential file could list revoked keys.** Commands would have to write to a file that is often a read-only secret, and it would still miss what other admins revoke.
 
-A thief's false arrear stays in the plan, and is fenced again at each version if it claims to be from a later one. Refusing that claim would not close the hole, since a thief that leads a steward can write any fence into its books.
+A thief's false arrear stayed in the plan, and was fenced again at each version if it claimed to be from a later one. That has [since been narrowed](#false-arrears).
 
 One of the lock-outs after a put-back is cured only for a plan that is as it was signed. If a minority of edges has a later reroute, the machines believe that it exists and cannot take it. That showed in two real runs of two.
 They could take tokens meanwhile, since a reroute revokes none, but that would not help once a signed change is missing too. Having the machines sign their reroutes would cure both.
 
 These held: put-backs across `finish-upgrade` and across two admins' revocations, a node that was away while its only known admin was revoked, a lost `admin.json`, a read-only credential file, and six races of two `finish-upgrade` runs.
 Three planted faults in the checks of a seal were each caught by chaos within 15 seeds, and a fourth, which lets a revoked admin sign, by a script.
+
+## False arrears
+
+No admin signs arrears, and `fence end` leaves their fences while the edge runs. So any cluster that may raise its own version let a thief fence a link for 50 years, whenever it liked. Keeping detours had spread that from inventories to every `protect` list.
+
+Only a refounding adds arrears, and an admin signs each refounding. A node therefore refuses an arrear that claims to be from after the plan's seal, and any new one under the seal that it has already.
+The second rule is waived under a refounding's seal, since an operator's folder can have that plan without its arrears. An arrear that is dated back to then fences only a link that is new, or whose steward is refounded or has yet to adopt that plan.
+
+A thief can still add an arrear to an admin's change that it passes on, and one that leads a steward can write any fence into its books. These were weighed on paper:
+
+| Option | Why not |
+| --- | --- |
+| Refuse new arrears under the next seal too. | A thief could strip a true arrear at one node, which would then refuse the very change that revokes the thief. |
+| Sign the arrears. | A refounding's are known only to the node that commits it, and that node also drops those which have expired. |
+| Cap an arrear at `max_ttl + lease`. | True ones come from books that went by a longer `max_ttl` than the plan remembers. |
+| Let `fence end` free them while the edge runs. | Its process may hold that quota from an earlier plan, and cannot list it. |

@@ -2,11 +2,10 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
-	"regexp"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -102,42 +101,44 @@ func TestKnownIssueAnEdgesKeySetsAnInventorysPathsUntilItIsAppliedAgain(t *testi
 	})
 }
 
-// freeze has a thief make a plan's next version, with an arrear that fences a link. No admin signs arrears, and each later version fences this one again.
-func (c console) freeze(thief *peer.Transport, p *plan.Plan, link string) {
+// failToFreeze has a thief offer a plan's next version with an arrear, which would fence a link for 50 years.
+// It then offers the same version without one, which the edges take only if they have refused the first.
+func (c console) failToFreeze(thief *peer.Transport, p *plan.Plan, link string) {
 	c.t.Helper()
-	forged := placement.Amend(p, func(next *plan.Plan) {
-		next.Arrears = []plan.Arrear{{
-			Node: 1, Incarnation: 77, Until: unit.TimeOf(time.Now().AddDate(50, 0, 0)), Since: plan.Rank{Arbiter: 1 << 30},
+	next := placement.Amend(p, func(*plan.Plan) {})
+	for _, since := range []plan.Rank{{Arbiter: 1 << 30}, next.Rank(), p.Rank()} {
+		forged := *next
+		forged.Arrears = []plan.Arrear{{
+			Node: 1, Incarnation: 77, Until: unit.TimeOf(time.Now().AddDate(50, 0, 0)), Since: since,
 			Amounts: []plan.NamedAmount{{Link: link, Kbps: 10_000_000}},
 		}}
-	})
-	c.insist(thief, &wire.NewPlan{Plan: forged}, func() error { return c.prints("fenced", "link", link) })
+		for edge := range unit.NodeID(2) {
+			thief.Send(edge, &wire.NewPlan{Plan: &forged})
+			_, err := thief.Call(c.t.Context(), edge, nil) // Its answer shows that the plan has arrived.
+			check(c.t, err)
+		}
+	}
+	c.insist(thief, &wire.NewPlan{Plan: next}, func() error { return c.prints(fmt.Sprint("version ", next.Version), "status") })
 }
 
 // A cluster with no inventory makes versions by itself only if its plan says KeepsDetours.
-func TestKnownIssueAProtectListLetsAnEdgesKeyFreezeALinkBeyondItsRevocation(t *testing.T) {
+func TestAProtectListLetsNoEdgesKeyFreezeALinkBeyondItsRevocation(t *testing.T) {
 	t.Parallel()
 	c := startRanked(t)
 	thief, p := steal(c.cluster, "e2")
-	c.freeze(thief, p, "spare")
+	c.failToFreeze(thief, p, "spare")
 	succeeds(t, c.args("cert revoke e2")...)
-	succeeds(t, c.args("apply --yes", writeFile(t, rankedNetwork("9Gbps")))...)
-	succeeds(t, c.args("fence end e1 --every-fence --yes")...)
-	eventually(t, func() error { return c.prints("fenced", "link spare") })
-	fails(t, "rejected at link spare", c.args("reserve film --edge e0 --path side --rate 1Gbps --ttl 1h")...)
+	eventually(t, func() error { return c.prints("spare", "reserve film --edge e0 --path side --rate 1Gbps --ttl 1h") })
+	if c.prints("fenced", "link spare") == nil {
+		t.Error("the link is fenced")
+	}
 }
 
-func TestKnownIssueAnEdgesKeyFreezesALinkBeyondItsRevocation(t *testing.T) {
-	c, text, thief, p := startRobbed(t)
-	c.freeze(thief, p, "CKT-2/olt-2")
+func TestAnInventoryLetsNoEdgesKeyFreezeALinkBeyondItsRevocation(t *testing.T) {
+	c, _, thief, p := startRobbed(t)
+	c.failToFreeze(thief, p, "CKT-2/olt-2")
 	succeeds(t, c.args("cert revoke olt-3")...)
-	succeeds(t, c.args("apply --yes", writeFile(t, text))...)
-	succeeds(t, c.args("fence end olt-2 --every-fence --yes")...)
-	eventually(t, func() error { return c.prints("fenced", "link CKT-2/olt-2") })
-
-	succeeds(t, c.args("apply --yes", writeFile(t, regexp.MustCompile(".*CKT-2.*\n").ReplaceAllString(text, "")))...)
-	succeeds(t, c.args("apply --yes", writeFile(t, strings.ReplaceAll(text, "CKT-2", "CKT-2b")))...)
 	eventually(t, func() error {
-		return c.prints("CKT-2b/olt-2", "reserve film --edge olt-2 --path vod --rate 1Gbps --ttl 1h")
+		return c.prints("CKT-2/olt-2", "reserve film --edge olt-2 --path vod --rate 1Gbps --ttl 1h")
 	})
 }

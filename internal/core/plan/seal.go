@@ -2,6 +2,7 @@ package plan
 
 import (
 	"errors"
+	"slices"
 
 	"headroom/internal/core/codec"
 )
@@ -82,6 +83,16 @@ func (p *Plan) keepsItsBounds(nodes *Plan) bool {
 	return p.Version >= p.Seal.Version && p.Version-p.Seal.Version <= mayMake
 }
 
+// mayFollowArrears reports whether the cluster can have given a head its arrears. Only a refounding adds any, and an admin signs each of those.
+// A folder may have a refounding's plan as it was signed, which is without them.
+func (p *Plan) mayFollowArrears(head *Plan, rank Rank) bool {
+	signed := Rank{Arbiter: rank.Arbiter, Version: head.Seal.Version, Unsigned: head.Seal.Version - head.Seal.Number}
+	addsNone := head.Seal == p.Seal && p.Seal.Whole != Hash{}
+	return !slices.ContainsFunc(head.Arrears, func(a Arrear) bool {
+		return a.Since.After(signed) || addsNone && !slices.ContainsFunc(p.Arrears, func(had Arrear) bool { return sameEncoding(&had, &a) })
+	})
+}
+
 // ErrAltered refuses a plan that differs from the signed one in more than the cluster may change by itself.
 var ErrAltered = errors.New("the plan is not the one that an admin has signed")
 
@@ -105,7 +116,7 @@ func (p *Plan) CheckChange(c *Change, hash Hash, a Anchors) error {
 
 func (p *Plan) checkSuccessor(head *Plan, rank Rank, a Anchors) error {
 	switch {
-	case head.Seal == p.Seal && p.MachinesOnly && !head.MachinesOnly:
+	case head.Seal == p.Seal && p.MachinesOnly && !head.MachinesOnly, !p.mayFollowArrears(head, rank):
 		return ErrAltered
 	case head.Seal == p.Seal:
 		return nil

@@ -73,7 +73,7 @@ func disturb(v reflect.Value) {
 
 // A field that is added, and not listed here, must need a signature.
 func TestOnlyTheListedFieldsAreTheClustersOwn(t *testing.T) {
-	always := []string{"Plan.Author", "Plan.History", "Plan.Arrears", "Plan.MachinesOnly"}
+	always := []string{"Plan.Author", "Plan.History", "Plan.MachinesOnly"}
 	routed := []string{"Plan.Version", "Plan.Outages", "Plan.Detours", "Plan.RoutedAt", "Plan.Limits", "Plan.LimitsMade", "Node.Paths", "Link.Out", "Link.Forecasts", "Link.Sharers", "Link.Former"}
 	parts := []func(*Plan) any{
 		func(p *Plan) any { return p }, func(p *Plan) any { return &p.Nodes[1] },
@@ -128,6 +128,47 @@ func TestTheClustersOwnChangesAreBounded(t *testing.T) {
 	handedOver := edited(signedPlan(true), func(p *Plan) { p.Version, p.MachinesOnly = 2, true })
 	if takes(t, handedOver, edited(handedOver, func(p *Plan) { p.Version, p.MachinesOnly = 3, false })) {
 		t.Error("the edges have got their authority back")
+	}
+}
+
+// An arrear fences a link until it expires, whatever the operator does.
+func TestOnlyARefoundingAddsArrears(t *testing.T) {
+	first := signedPlan(true)
+	owing := func(p *Plan, since Rank) *Plan {
+		return edited(p, func(p *Plan) { p.Arrears = append(p.Arrears, Arrear{Until: 1 << 60, Since: since}) })
+	}
+	rerouted := func(p *Plan) *Plan { return edited(p, func(p *Plan) { p.Version++ }) }
+	asSigned := edited(first, func(p *Plan) { p.Version, p.Stewards[0].Generation = 2, 1 })
+	asSigned.Sign(first, admin)
+	refounded := owing(asSigned, asSigned.Rank())
+	applied := rerouted(refounded)
+	applied.Sign(refounded, admin)
+	for name, c := range map[string]struct {
+		old, next *Plan
+		taken     bool
+	}{
+		"a refounding adds one":               {first, refounded, true},
+		"a folder lacks it":                   {asSigned, rerouted(refounded), true},
+		"it stays":                            {applied, rerouted(applied), true},
+		"it expires":                          {applied, edited(rerouted(applied), func(p *Plan) { p.Arrears = nil }), true},
+		"a reroute adds one":                  {first, owing(rerouted(first), rerouted(first).Rank()), false},
+		"and dates it back":                   {first, owing(rerouted(first), first.Rank()), false},
+		"it does so after a refounding":       {refounded, owing(rerouted(refounded), rerouted(refounded).Rank()), false},
+		"a refounding's is from a later plan": {first, owing(asSigned, Rank{Arbiter: 9}), false},
+	} {
+		if takes(t, c.old, c.next) != c.taken {
+			t.Errorf("%s: it is taken: %t", name, !c.taken)
+		}
+	}
+}
+
+// The signature of a change leaves the arrears out, since the node that commits it drops those that have expired.
+func TestKnownIssueAThiefAddsAnArrearToAnAdminsChange(t *testing.T) {
+	first := signedPlan(false)
+	next := edited(first, func(p *Plan) { p.Version++ })
+	next.Sign(first, admin)
+	if next.AddArrears([]Arrear{{Until: 1 << 60}}); !takes(t, first, next) {
+		t.Error("it is refused, so this is no longer a known issue")
 	}
 }
 
