@@ -94,7 +94,7 @@ The first version copied every rerouted edge, as with an inventory. So a second 
 | The steward says which edges have not heard (chosen). | A full report has always had the link states that its edge knows. The Arbiter's leader waits 0.3 s for that list to empty, and copies only those that are left. With no edge silent, there is no plan. |
 
 The copy names the route that the traffic takes, since after a `link-up` that is the path's own again. `detour.pml` is unchanged, and does not have the 0.3 s.
-What others book in that time stays, as on any link that a detour overfills. An edge that gets the plan, but cannot reach the steward of the cut link, passes for one that has heard.
+What others book in that time stays, as on any link that a detour overfills. An edge that got the plan, but could not reach the steward of the cut link, at first passed for one that had heard.
 
 One chaos seed in seven now settles such copies. Seven of its first 150 failed, all because the simulator founded a cluster at feature version 7 with the new field set.
 
@@ -109,12 +109,35 @@ A second model tester found two ways to overbook the protection. Each has a stor
 
 Dating a copy anew whenever its edge has the plan would need no new field. But an edge that hears all except one steward would then cost a plan every 5 s.
 
-One case stays. An `apply`'s copy is kept on the path's own links, and a protection's copy is made from the path's present routes. So if an `apply` and a link's state both have a part in a silent edge's route, neither copy covers it. A fix would give every copy a destination that follows the links' states.
+One case stayed, until [the plan carried the states](#the-plan-carries-the-states). An `apply`'s copy is kept on the path's own links, and a protection's copy is made from the path's present routes. So if an `apply` and a link's state both have a part in a silent edge's route, neither copy covers it. A fix would give every copy a destination that follows the links' states.
 
 On real processes, seven declarations and a restart of every node made no plan while all edges were alive. A dead edge made one, and no more in the next 16 s.
 With an inventory, 30 applies of new paths in a row all passed, the slowest in 1.1 s. The cluster added six plans of its own, to settle the copies. An `apply` that changed no path was followed by none.
 
+## The plan carries the states
+
+Two ways to overbook a protection were left, and they had one cause. With an inventory, the plan says which route a path takes. With a `protect` list it said only half of that, and the links' states said the rest.
+So an edge that had the plan might not know its route, and an `apply`'s copy did not know where the traffic went.
+
+A detour now has the states of both routes of its paths. The steward works the route out from them, and the edge takes them with the plan, as if their steward had sent them. A copy whose states change is dated anew.
+An `apply` copies the charges on both former routes, also if it changes only the `protect` list. Where a link's state is unknown, room is kept on both present routes. That replaced each copy's own destination and date.
+
+| Alternative | Why not (argued) |
+| --- | --- |
+| Only the Arbiter's leader ends a protection's copy. | An edge that is back would wait up to 5 s for its own room, and for ever without that leader. |
+| The edge tells every steward all the states that it knows. | Every report grows, and the edge still does not learn of the cut, so its whole quota stays frozen where only its use need be. |
+| An `apply`'s copy is always kept on both routes. | A dead edge would freeze its protection for hours, with every link up. |
+
+`protect.pml` now has an `apply`, and an edge that hears of the plan and of each link by itself. It holds in 5.2 million states, and breaks without each of five rules. One of those, to date a copy anew before asking whether it is over, was not in the first design.
+
+What we found on the way:
+
+- **Two reroutes were not added up, with an inventory either.** A steward kept the largest of an edge's detours, since "the edge follows just one of the earlier plans". But each detour has only the paths that its own reroute moved. Two cuts sent a dead edge's two films of 350 Mbps onto a link of 1 Gbps, and another edge booked 610 Mbps. They are now added up, and a charge that bounds several counts once. That keeps too much if an edge holds quota on two former routes of one path.
+- **The known issue's test showed another bug than it named.** Its filter missed statements that came in a bundle, so the edge did hear of the cut. It then waited half a second for its turn to move, because the steward did not answer, and others took the room. That stays open, with a test of its own. Not waiting would lose the order of classes, and keeping room for an edge that has heard would keep it from its own moves.
+- **No admin signs the states,** and no `link-up` overrules one that is dated years ahead. So an edge that trusts its clock takes none from over a minute ahead.
+- **Chaos could not judge this among its faults.** A check of the settled plan against what each running edge believes found nothing to judge in 500 seeds, even with a fault made for it: there are few moments at which every steward has a leader and nothing is left to settle. It now stages the cut in the healed cluster. If edges ignore the carried states, 18 of 400 seeds that settle detours fail, 2 of them as overbooked. In the other 16 a copy never ended, since an edge that hears of a state late tells its steward so only in its next full report. The plan now brings the state and prompts that report.
+
 ## What it does not cover
 
 The room is given up once the edge has heard, even if it then strands the reservations. Keeping it would stop those very reservations from moving. An edge that is being retired has no paths, and so no copy.
-Chaos runs the copies among every other fault, but its checker judges only the books, and not the traffic on the new links. Only the stories and one test on real processes judge that.
+Chaos runs the copies among every other fault, but its checker judges only the books, and not the traffic on the new links. Only the stories, one staged cut and one test on real processes judge that.

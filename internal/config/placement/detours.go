@@ -13,13 +13,13 @@ import (
 // Books are what each steward's leader says, in the plan's order. They are nil where none has answered.
 type Books []*view.Steward
 
-// eachRerouted visits the paths that a change alters, as they were.
-func eachRerouted(old, next *plan.Plan, visit func(unit.NodeID, plan.Path)) {
+// eachRerouted visits the paths that a change alters, as they were and as they are.
+func eachRerouted(old, next *plan.Plan, visit func(node unit.NodeID, was, is plan.Path)) {
 	for id := range old.Nodes {
 		is := next.Nodes[id].Paths
 		for _, was := range old.Nodes[id].Paths {
-			if i, stays := plan.FindPath(is, was.Name); stays && !slices.Equal(is[i].Links, was.Links) {
-				visit(unit.NodeID(id), was)
+			if i, stays := plan.FindPath(is, was.Name); stays && (!slices.Equal(is[i].Links, was.Links) || !slices.Equal(is[i].Protect, was.Protect)) {
+				visit(unit.NodeID(id), was, is[i])
 			}
 		}
 	}
@@ -34,7 +34,10 @@ func stewardsOf(p *plan.Plan, links []unit.LinkID) (stewards []unit.StewardID) {
 
 // StewardsLeft lists the stewards whose books CopyCharges needs.
 func StewardsLeft(old, next *plan.Plan) (stewards []unit.StewardID) {
-	eachRerouted(old, next, func(_ unit.NodeID, was plan.Path) { stewards = append(stewards, stewardsOf(old, was.Links)...) })
+	eachRerouted(old, next, func(_ unit.NodeID, was, is plan.Path) {
+		stewards = append(stewards, stewardsOf(next, slices.Concat(was.Links, was.Protect, deciding(is)))...)
+	})
+	stewards = slices.DeleteFunc(stewards, func(id unit.StewardID) bool { return int(id) >= len(old.Stewards) })
 	slices.Sort(stewards)
 	return slices.Compact(stewards)
 }
@@ -46,8 +49,9 @@ func StewardsOfDetours(p *plan.Plan) (stewards []unit.StewardID) {
 			stewards = append(stewards, home)
 		}
 		for _, was := range d.Paths {
-			stewards = append(stewards, stewardsOf(p, slices.Concat(was.Links, was.To))...)
+			stewards = append(stewards, stewardsOf(p, was.Links)...)
 		}
+		stewards = append(stewards, stewardsOf(p, decidingFor(p, d))...)
 	}
 	slices.Sort(stewards)
 	return slices.Compact(stewards)
@@ -56,10 +60,15 @@ func StewardsOfDetours(p *plan.Plan) (stewards []unit.StewardID) {
 // charges are the edges' quota and fences on each link whose books are known. They are wire.Unknown for an edge that a refounded steward awaits.
 type charges map[unit.LinkID]map[unit.NodeID]unit.Kbps
 
+// read reports whether the books of a steward's present generation are among them.
+func (b Books) read(p *plan.Plan, id unit.StewardID) bool {
+	return int(id) < len(b) && b[id] != nil && b[id].Generation == p.Stewards[id].Generation && b[id].Plan != 0
+}
+
 func (b Books) charges(p *plan.Plan) charges {
-	all, read := charges{}, make([]bool, len(p.Stewards))
+	all := charges{}
 	for id, books := range b {
-		if read[id] = books != nil && books.Generation == p.Stewards[id].Generation && books.Plan != 0; !read[id] {
+		if !b.read(p, unit.StewardID(id)) {
 			continue
 		}
 		for _, l := range books.Links {
@@ -75,7 +84,7 @@ func (b Books) charges(p *plan.Plan) charges {
 		}
 	}
 	for id := range unit.LinkID(len(p.Links)) {
-		if l := &p.Links[id]; l.Capacity == 0 && read[l.Steward] && all[id] == nil { // It was removed, and has drained.
+		if l := &p.Links[id]; l.Capacity == 0 && b.read(p, l.Steward) && all[id] == nil { // It was removed, and has drained.
 			all[id] = map[unit.NodeID]unit.Kbps{}
 		}
 	}
@@ -102,17 +111,30 @@ func (c charges) rebound(node unit.NodeID, was plan.FormerPath) plan.FormerPath 
 	return was
 }
 
+// reboundAll leaves out the paths for which the edge is charged nothing.
+func (c charges) reboundAll(node unit.NodeID, paths []plan.FormerPath) (left []plan.FormerPath) {
+	for _, was := range paths {
+		if is := c.rebound(node, was); is.Kbps > 0 {
+			left = append(left, is)
+		}
+	}
+	return left
+}
+
 // CopyCharges gives a reroute a detour for each edge whose paths it alters. The books must list their holders, and next must not be shared yet.
 // Where they say nothing of a path, its edge may have booked all of the narrowest link.
 func CopyCharges(old, next *plan.Plan, books Books) {
-	all := slices.Clone(old.Detours)
-	eachRerouted(old, next, func(node unit.NodeID, was plan.Path) {
-		if last := len(all) - 1; last < len(old.Detours) || all[last].Node != node {
-			all = append(all, plan.Detour{Node: node, Since: next.Rank()})
+	var made []plan.Detour
+	eachRerouted(old, next, func(node unit.NodeID, was, _ plan.Path) {
+		if len(made) == 0 || made[len(made)-1].Node != node {
+			made = append(made, plan.Detour{Node: node, Since: next.Rank()})
 		}
-		d := &all[len(all)-1]
-		d.Paths = append(d.Paths, unknownCharge(old, was.Name, was.Links))
+		d := &made[len(made)-1]
+		if d.Paths = append(d.Paths, unknownCharge(old, was.Name, was.Links)); isProtected(was) { // Its books may be on either route.
+			d.Paths = append(d.Paths, unknownCharge(old, was.Name, was.Protect))
+		}
 	})
+	all := slices.Concat(old.Detours, books.restated(next, next.Rank(), made))
 	slices.SortStableFunc(all, func(a, b plan.Detour) int { return cmp.Compare(a.Node, b.Node) })
 	next.Detours = books.revise(old, all)
 	keepDetours(next)
@@ -135,16 +157,20 @@ func unknownCharge(p *plan.Plan, name string, links []unit.LinkID) plan.FormerPa
 func SettleDetours(old *plan.Plan, books Books) *plan.Plan {
 	next := Amend(old, func(next *plan.Plan) {
 		forged := func(d plan.Detour) bool { return d.Since.After(old.Rank()) } // No edge could ever be heard to follow it.
-		next.Detours = books.revise(old, slices.DeleteFunc(slices.Clone(old.Detours), func(d plan.Detour) bool { return d.ByProtection() || forged(d) }))
+		applied := slices.DeleteFunc(slices.Clone(old.Detours), func(d plan.Detour) bool { return d.ByProtection || forged(d) })
+		next.Detours = books.revise(old, books.restated(old, next.Rank(), applied))
 		if old.KeepsDetours {
-			next.Detours = books.withProtections(old, next.Rank(), next.Detours)
+			next.Detours = append(next.Detours, books.restated(old, next.Rank(), books.protections(old, next.Rank()))...)
 		}
 		slices.SortStableFunc(next.Detours, func(a, b plan.Detour) int { return cmp.Compare(a.Node, b.Node) })
 	})
 	samePath := func(a, b plan.FormerPath) bool {
-		return a.Bound == b.Bound && a.Kbps == b.Kbps && a.Missed == b.Missed && slices.Equal(a.To, b.To)
+		return a.Name == b.Name && a.Bound == b.Bound && a.Kbps == b.Kbps && slices.Equal(a.Links, b.Links)
 	}
-	if slices.EqualFunc(next.Detours, old.Detours, func(a, b plan.Detour) bool { return a.Node == b.Node && slices.EqualFunc(a.Paths, b.Paths, samePath) }) {
+	same := func(a, b plan.Detour) bool {
+		return a.Node == b.Node && a.Since == b.Since && slices.EqualFunc(a.Paths, b.Paths, samePath)
+	}
+	if slices.EqualFunc(next.Detours, old.Detours, same) {
 		return old
 	}
 	return next
@@ -168,14 +194,8 @@ func (b Books) revise(p *plan.Plan, detours []plan.Detour) (left []plan.Detour) 
 		if !d.Since.After(follows[d.Node]) || p.Nodes[d.Node].State == plan.Retired {
 			continue
 		}
-		revised := plan.Detour{Node: d.Node, Since: d.Since}
-		for _, was := range d.Paths {
-			if is := charges.rebound(d.Node, was); is.Kbps > 0 {
-				revised.Paths = append(revised.Paths, is)
-			}
-		}
-		if len(revised.Paths) > 0 {
-			left = append(left, revised)
+		if d.Paths = charges.reboundAll(d.Node, d.Paths); len(d.Paths) > 0 {
+			left = append(left, d)
 		}
 	}
 	return left

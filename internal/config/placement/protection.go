@@ -22,7 +22,7 @@ func keepDetours(p *plan.Plan) {
 func StewardsOfProtections(p *plan.Plan, links []unit.LinkID) (stewards []unit.StewardID) {
 	for i := range p.Nodes {
 		for _, path := range p.Nodes[i].Paths {
-			if both := slices.Concat(path.Links, path.Protect); isProtected(path) && slices.ContainsFunc(both, func(l unit.LinkID) bool { return slices.Contains(links, l) }) {
+			if both := deciding(path); slices.ContainsFunc(both, func(l unit.LinkID) bool { return slices.Contains(links, l) }) {
 				stewards = append(stewards, stewardsOf(p, both)...)
 			}
 		}
@@ -43,41 +43,93 @@ func (b Books) Unheard() (links []unit.LinkID) {
 	return links
 }
 
-// withProtections brings the detours of the protected paths up to date. Where a steward of a path has not answered, one that it has stands.
-func (b Books) withProtections(p *plan.Plan, since plan.Rank, detours []plan.Detour) []plan.Detour {
-	links, charges := map[unit.LinkID]*view.Link{}, b.charges(p)
-	for _, books := range b {
-		for i := 0; books != nil && i < len(books.Links); i++ {
+// deciding lists the links whose states decide which route a path takes.
+func deciding(p plan.Path) []unit.LinkID {
+	if !isProtected(p) {
+		return nil
+	}
+	return slices.Concat(p.Links, p.Protect)
+}
+
+// decidingFor lists those of all of a detour's paths.
+func decidingFor(p *plan.Plan, d plan.Detour) (links []unit.LinkID) {
+	paths := p.Nodes[d.Node].Paths
+	for _, was := range d.Paths {
+		if i, stays := plan.FindPath(paths, was.Name); stays {
+			links = append(links, deciding(paths[i])...)
+		}
+	}
+	slices.Sort(links)
+	return slices.Compact(links)
+}
+
+// links are those whose books have been read.
+func (b Books) links(p *plan.Plan) map[unit.LinkID]*view.Link {
+	links := map[unit.LinkID]*view.Link{}
+	for id, books := range b {
+		for i := 0; b.read(p, unit.StewardID(id)) && i < len(books.Links); i++ {
 			links[books.Links[i].Link] = &books.Links[i]
 		}
 	}
-	for node := range unit.NodeID(len(p.Nodes)) {
-		down := func(l unit.LinkID) bool { return links[l] != nil && links[l].Down }
-		unheard := func(l unit.LinkID) bool { return links[l] != nil && slices.Contains(links[l].Unheard, node) }
-		for _, path := range p.Nodes[node].Paths {
-			if !isProtected(path) {
-				continue
-			}
-			d, had := protectionDetour(p, node, path)
-			is, both := path.Current(down), slices.Concat(path.Links, path.Protect)
-			was := mayBeOn(path, is, down, unheard)
-			var missed unit.Time
-			for _, l := range both {
-				if unheard(l) {
-					missed = max(missed, links[l].DeclaredAt)
+	return links
+}
+
+// restated gives some detours the latest states, and dates those anew for which that is news, since their edges may have the earlier plan.
+// Where a steward has not answered, the states that a detour has stand.
+func (b Books) restated(p *plan.Plan, since plan.Rank, detours []plan.Detour) []plan.Detour {
+	links := b.links(p)
+	for i, d := range detours {
+		var states []plan.Declaration
+		for _, l := range decidingFor(p, d) {
+			had, has := d.StateIn(p, l)
+			state := had
+			if b.read(p, p.Links[l].Steward) {
+				if state = (plan.Declaration{Link: l, Reuses: p.Links[l].Reuses}); links[l] != nil { // Otherwise the link is new.
+					state.Down, state.At = links[l].Down, links[l].DeclaredAt
 				}
-			}
-			switch unread := slices.ContainsFunc(both, func(l unit.LinkID) bool { return links[l] == nil }); {
-			case had && unread:
-			case slices.Equal(was, is) || slices.ContainsFunc(is, down):
+			} else if !has {
 				continue
-			case !had || !slices.Equal(d.Paths[0].Links, was) || d.Paths[0].Missed != missed: // The edge may have had the earlier copy's plan.
-				d = plan.Detour{Node: node, Since: since, Paths: []plan.FormerPath{unknownCharge(p, path.Name, was)}}
-				d.Paths[0].To, d.Paths[0].Missed = is, missed
 			}
-			if d.Paths = []plan.FormerPath{charges.rebound(node, d.Paths[0])}; d.Paths[0].Kbps > 0 {
-				detours = joinDetour(detours, d)
+			if states = append(states, state); !has || state != had {
+				detours[i].Since = since
 			}
+		}
+		detours[i].States = states
+	}
+	return detours
+}
+
+// protections gives each edge one detour, for the protected paths on whose other route it may have its books.
+// Where a steward of a path has not answered, the copy that the path has stands.
+func (b Books) protections(p *plan.Plan, since plan.Rank) (detours []plan.Detour) {
+	links, charges := b.links(p), b.charges(p)
+	down := func(l unit.LinkID) bool { return links[l] != nil && links[l].Down }
+	unread := func(l unit.LinkID) bool { return links[l] == nil }
+	for node := range unit.NodeID(len(p.Nodes)) {
+		unheard := func(l unit.LinkID) bool { return links[l] != nil && slices.Contains(links[l].Unheard, node) }
+		d := plan.Detour{Node: node, Since: since, ByProtection: true}
+		for _, had := range p.DetoursOf(node) {
+			if had.ByProtection && !had.Since.After(p.Rank()) {
+				d = had
+			}
+		}
+		var copies []plan.FormerPath
+		for _, path := range p.Nodes[node].Paths {
+			is := path.Current(down)
+			was := mayBeOn(path, is, down, unheard)
+			had := slices.IndexFunc(d.Paths, func(f plan.FormerPath) bool { return f.Name == path.Name })
+			switch {
+			case had >= 0 && slices.ContainsFunc(deciding(path), unread):
+				copies = append(copies, d.Paths[had])
+			case slices.Equal(was, is) || slices.ContainsFunc(is, down):
+			case had >= 0 && slices.Equal(d.Paths[had].Links, was):
+				copies = append(copies, d.Paths[had])
+			default:
+				copies = append(copies, unknownCharge(p, path.Name, was))
+			}
+		}
+		if d.Paths = charges.reboundAll(node, copies); len(d.Paths) > 0 {
+			detours = append(detours, d)
 		}
 	}
 	return detours
@@ -93,29 +145,4 @@ func mayBeOn(path plan.Path, is []unit.LinkID, down, unheard func(unit.LinkID) b
 		}
 		return down(l)
 	})
-}
-
-// protectionDetour returns the detour that a protected path has in a plan, without the edge's other paths.
-func protectionDetour(p *plan.Plan, node unit.NodeID, path plan.Path) (_ plan.Detour, has bool) {
-	for _, d := range p.DetoursOf(node) {
-		for i, was := range d.Paths {
-			if was.Name == path.Name && len(was.To) > 0 && (slices.Equal(was.To, path.Links) || slices.Equal(was.To, path.Protect)) {
-				d.Paths = d.Paths[i : i+1]
-				return d, true
-			}
-		}
-	}
-	return plan.Detour{}, false
-}
-
-// joinDetour gives an edge one detour for all of its protected paths, since a steward adds up the paths of a detour, and not its detours.
-func joinDetour(all []plan.Detour, d plan.Detour) []plan.Detour {
-	last := len(all) - 1
-	if last < 0 || all[last].Node != d.Node || !all[last].ByProtection() {
-		return append(all, d)
-	}
-	if all[last].Paths = append(all[last].Paths, d.Paths...); d.Since.After(all[last].Since) {
-		all[last].Since = d.Since
-	}
-	return all
 }

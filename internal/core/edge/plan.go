@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"time"
+
 	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/edge/start"
 	"headroom/internal/core/plan"
@@ -59,7 +61,21 @@ func (e *Edge) switchTo(a *quota.Adoption, use *usage.Table) {
 	e.pair.SetPlan(e.plan)
 	e.frames.Mirror = e.mirror()
 	e.quota.SwitchTo(a, use)
+	e.records.TakeLinkStates(e.plannedStates())
 	e.quota.MarkDown(e.records.Links)
+}
+
+// plannedStates lists the states that come with the plan. Stewards keep no room for an edge that follows it, whichever of them that edge hears.
+// No admin signs these, and no link-up would overrule one from the far future.
+func (e *Edge) plannedStates() (states []wire.LinkState) {
+	for _, d := range e.plan.DetoursOf(e.self) {
+		for _, s := range d.States {
+			if forged := e.clock.Trusted() && s.At > e.clock.Now().Add(time.Minute); s.At != 0 && !forged {
+				states = append(states, wire.LinkState(s))
+			}
+		}
+	}
+	return states
 }
 
 func (e *Edge) planCurrent() bool {

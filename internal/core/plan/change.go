@@ -124,7 +124,7 @@ func everyPlace[T any](list []T) []int {
 }
 
 // OutlineFor returns the plan without what only stewards and operators' changes need: the inventory, the history, the other
-// nodes' paths, and who shares the links on which this node can hold nothing. That is most of a plan.
+// nodes' paths and detours, and who shares the links on which this node can hold nothing. That is most of a plan.
 func (p *Plan) OutlineFor(self unit.NodeID) *Plan {
 	outline := *p
 	outline.Nodes, outline.Links = slices.Clone(p.Nodes), slices.Clone(p.Links)
@@ -134,8 +134,8 @@ func (p *Plan) OutlineFor(self unit.NodeID) *Plan {
 
 // trim writes to the lists at these places, so they must not be shared yet.
 func (p *Plan) trim(self unit.NodeID, nodes, links []int) {
-	p.Outline, p.Inventory, p.History, p.Detours = true, nil, nil, nil
 	self = p.EdgeOf(self)
+	p.Outline, p.Inventory, p.History, p.Detours = true, nil, nil, append([]Detour(nil), p.DetoursOf(self)...)
 	for _, i := range nodes {
 		if i != int(self) {
 			p.Nodes[i].Paths = nil

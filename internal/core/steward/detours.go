@@ -58,19 +58,14 @@ func (l *leader) weighDetours(node unit.NodeID) {
 	if s := l.sessions[node]; s != nil {
 		follows = s.condition.Plan
 	}
-	kept := map[unit.LinkID]unit.Kbps{}
 	for _, d := range l.plan.DetoursOf(node) {
 		l.site.Pacer.Spend(work.Glance)
-		if !d.Since.After(follows) {
-			continue
-		}
-		l.site.Pacer.Spend(work.Cost(len(d.Paths)) * 4 * work.Lookup)
-		for link, kbps := range l.plan.Uncounted(&d) { // The edge follows just one of the earlier plans.
-			if l.plan.Links[link].Steward == l.name.Steward {
-				kept[link] = max(kept[link], kbps)
-			}
+		if d.Since.After(follows) {
+			l.site.Pacer.Spend(work.Cost(len(d.Paths)) * 4 * work.Lookup)
 		}
 	}
+	kept := l.plan.Uncounted(node, follows)
+	maps.DeleteFunc(kept, func(link unit.LinkID, _ unit.Kbps) bool { return l.plan.Links[link].Steward != l.name.Steward })
 	if len(kept) > 0 || l.sessions[node] != nil {
 		l.withhold(l.session(node), kept)
 	}

@@ -29,7 +29,7 @@ func (s *Steward) View(holders bool) view.Steward {
 		if s.leader != nil {
 			v.Links[i].Detoured, v.Links[i].Unheard = s.leader.detours.on(k), s.leader.unheard(l.State(k.ID))
 		}
-		if len(v.Links[i].Unheard) > 0 {
+		if s.site.Plan.Allows(plan.GrowthFeatures) {
 			v.Links[i].DeclaredAt = l.State(k.ID).At
 		}
 		links[k.ID] = &v.Links[i]

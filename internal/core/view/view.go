@@ -126,7 +126,7 @@ type Link struct {
 
 	// Unheard are the edges that have not told a leader of the link's latest state, and may have booked under any earlier one.
 	Unheard    []unit.NodeID `pb:"62" since:"8"`
-	DeclaredAt unit.Time     `pb:"63" since:"8"` // It is that state's, if there are any such edges.
+	DeclaredAt unit.Time     `pb:"63" since:"8"` // It is that state's.
 }
 
 // Holder is an edge's quota on a link, or a fence.

@@ -78,7 +78,7 @@ func detourProblems(p *plan.Plan, edges []standing) []*v1.Problem {
 		e := &edges[d.Node]
 		saysItHas := e.accounts == 0 && e.own != nil && e.own.Plan >= d.Since.Version // No steward has a leader to say.
 		if d.Since.After(e.Plan) && !saysItHas {
-			for l := range p.Uncounted(&d) {
+			for l := range p.Uncounted(d.Node, e.Plan) {
 				behind, links = append(behind, d.Node), append(links, p.Links[l].Name)
 			}
 		}

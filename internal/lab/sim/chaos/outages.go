@@ -167,6 +167,7 @@ func (t *trial) scheduled() *plan.Plan {
 // endOutages ends them all in the healed cluster. It then takes the inventory away, so that what follows can edit the links.
 func (t *trial) endOutages() {
 	if t.settles {
+		t.cutUnheard()
 		t.await(patience, "the end of the detours", func() string {
 			if t.settleDetours(); len(t.Plan().Detours) > 0 {
 				return fmt.Sprintf("the plan has %+v", t.Plan().Detours)

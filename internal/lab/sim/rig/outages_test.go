@@ -10,6 +10,7 @@ import (
 	"headroom/internal/config/routing"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -295,18 +296,78 @@ func TestAProtectListKeepsRoomForAnEdgeThatHasNotHeardOfALinksState(t *testing.T
 	})
 }
 
-func TestKnownIssueAnEdgeThatHasThePlanPassesForOneThatHasHeardOfALinkDown(t *testing.T) {
-	knownBreach(t, func() *topology.Topology { return withProtection(twoHubs()) }, check.Overbooked, func(s *stage, hearsOthers bool) {
+// deafen keeps the statements of a link's steward from the edge with the film, which hears everything else.
+func (s *stage) deafen(link string) {
+	id, _ := placement.LinkNamed(s.Plan(), link)
+	s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool {
+		return to == silentEast && slices.ContainsFunc(wire.Parts(m), func(part wire.Message) bool {
+			statement, is := part.(*wire.Statement)
+			return is && statement.Group.Steward == s.Plan().Links[id].Steward
+		})
+	}
+}
+
+// The plan brings the link's state, so the edge moves its film.
+func TestAnEdgeThatHasThePlanHasHeardOfALinkDown(t *testing.T) {
+	scriptOn(t, func() *topology.Topology { return withProtection(twoHubs()) }, 1, func(s *stage) {
+		s.obtain(time.Second, "a film", silentEast, s.request("vod", silentUse, 2*time.Minute))
+		s.deafen("EAST/east")
+		s.declare("EAST/east", true)
+		if s.settleDetours(); len(s.Plan().Detours) == 0 {
+			s.fatalf("the edge has heard from the link's steward")
+		}
+		s.expectRoom(liveWest, unit.Gbps-silentUse, "beside the film")
+	})
+}
+
+func TestAForgedDetourDeclaresNoLinkDownForYears(t *testing.T) {
+	scriptOn(t, func() *topology.Topology { return withProtection(twoHubs()) }, 1, func(s *stage) {
+		access, _ := placement.LinkNamed(s.Plan(), "E1/e1")
+		s.enact(s.Unsigned(placement.Amend(s.Plan(), func(next *plan.Plan) {
+			forged := plan.Declaration{Link: access, Down: true, At: s.Time().Add(50 * 365 * 24 * time.Hour)}
+			next.Detours = []plan.Detour{{Node: silentEast, Since: next.Rank(), States: []plan.Declaration{forged}}}
+		})))
+		s.Run(time.Second)
+		s.obtain(time.Second, "a film", silentEast, s.request("vod", silentUse, time.Minute))
+	})
+}
+
+// The edge has heard, so no room is kept for it. But it waits for a steward that does not answer to say that it is its class's turn.
+func TestKnownIssueOthersTakeTheRoomWhileAnEdgeAwaitsItsTurnToMove(t *testing.T) {
+	knownBreach(t, func() *topology.Topology { return withProtection(twoHubs()) }, check.Overbooked, func(s *stage, deaf bool) {
 		east, _ := placement.LinkNamed(s.Plan(), "EAST/east")
 		s.obtain(time.Second, "a film", silentEast, s.request("vod", silentUse, 2*time.Minute))
-		s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool {
-			statement, is := m.(*wire.Statement)
-			return to == silentEast && (!hearsOthers || is && statement.Group.Steward == s.Plan().Links[east].Steward)
-		}
 		s.SetLinkDown(east, true)
+		for !s.Share(silentEast, east).Down {
+			s.Run(100 * time.Microsecond)
+		}
+		if deaf {
+			s.deafen("CROSS/east")
+		}
 		s.Run(300 * time.Millisecond)
 		s.settleDetours()
 		s.promise(s.roomAt(liveWest) <= unit.Gbps-silentUse, check.Overbooked, "the west books the room that the film takes")
+	})
+}
+
+// Each reroute copies only the path that it moves, so the edge's copies add up.
+func TestTwoReroutesOfASilentEdgesPathsOntoOneLinkAreBothCounted(t *testing.T) {
+	scriptOn(t, func() *topology.Topology {
+		return hubsWith("  - {id: head}\n", "  - {id: head}\n  - {id: studio}\n", "{id: live, from: [head]}", "{id: live, from: [studio]}", "circuits:\n", `circuits:
+  - {id: FEED, ends: [east, studio], capacity: 400Mbps}
+  - {id: BACK, ends: [head, studio], capacity: 10Gbps, metric: 2}
+`, "[east, head], capacity: 1Gbps}", "[east, head], capacity: 400Mbps}", "[east, west], capacity: 10Gbps}", "[east, west], capacity: 10Gbps, metric: 2}")
+	}, 1, func(s *stage) {
+		const film = 350 * unit.Mbps
+		for _, path := range []string{"vod", "live"} {
+			s.obtain(time.Second, "a film", silentEast, s.request(path, film, 2*time.Minute))
+		}
+		s.Machines[silentEast].PowerOff()
+		s.orderOutage("FEED", false)
+		s.orderOutage("EAST", false)
+		if room := s.roomAt(liveWest); room == 0 || room > unit.Gbps-2*film {
+			s.failf(check.Overbooked, "the west books %d kbps beside both of the dead edge's films", room)
+		}
 	})
 }
 

@@ -1,6 +1,7 @@
 package rig_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -80,24 +81,71 @@ func TestAProtectListKeepsRoomWhateverElseASilentEdgeHasMissed(t *testing.T) {
 	})
 }
 
-// The apply's copy is kept on the path's own links, and the link-down finds the edge charged nothing on those.
-func TestKnownIssueAnApplyAndALinkDownTogetherMoveASilentEdgeUncounted(t *testing.T) {
-	knownBreach(t, protectedHubs, check.Overbooked, func(s *stage, applied bool) {
-		s.obtain(time.Second, "a film", silentEast, s.request("vod", silentUse, 2*time.Minute))
-		s.Machines[silentEast].Kill()
-		cut := "EAST/east"
-		if applied {
-			cut = "new"
-			s.enact(s.Applied(s.edited(func(net *topology.Topology) {
-				net.Links = append(net.Links, topology.Link{ID: cut, Capacity: unit.Gbps})
-				for i := range net.Edges[silentEast].Paths {
-					net.Edges[silentEast].Paths[i].Links = []unit.LinkID{unit.LinkID(len(net.Links) - 1)}
+// The dead edge's film ends up on the way round, by an apply and a link's state together.
+func TestRoomIsKeptWhereAnApplyAndALinkDownTogetherMoveASilentEdge(t *testing.T) {
+	t.Parallel()
+	const working, added = "EAST/east", "new"
+	apply := func(s *stage, edit func(p *topology.Path, other []unit.LinkID)) {
+		s.enact(s.Applied(s.edited(func(net *topology.Topology) {
+			id := slices.IndexFunc(net.Links, func(l topology.Link) bool { return l.ID == added })
+			if id < 0 {
+				id, net.Links = len(net.Links), append(net.Links, topology.Link{ID: added, Capacity: unit.Gbps})
+			}
+			for i := range net.Edges[silentEast].Paths {
+				edit(&net.Edges[silentEast].Paths[i], []unit.LinkID{unit.LinkID(id)})
+			}
+		})))
+		s.Run(time.Second)
+	}
+	newLinks := func(p *topology.Path, other []unit.LinkID) { p.Links = other }
+	// These two stories begin with another protection, and give the path the way round later.
+	elsewhere := func(s *stage) (back func(*topology.Path, []unit.LinkID)) {
+		round := s.Plan().Nodes[silentEast].Paths[0].Protect
+		apply(s, func(p *topology.Path, other []unit.LinkID) { p.Protect = other })
+		return func(p *topology.Path, _ []unit.LinkID) { p.Protect = round }
+	}
+	for name, story := range map[string]func(s *stage, kill func()){
+		"the new link goes down": func(s *stage, kill func()) {
+			kill()
+			apply(s, newLinks)
+			s.declare(added, true)
+			s.settleDetours()
+		},
+		"the new link is down already": func(s *stage, kill func()) {
+			apply(s, func(*topology.Path, []unit.LinkID) {})
+			s.declare(added, true)
+			kill()
+			apply(s, newLinks)
+		},
+		"the protection that it is on is replaced": func(s *stage, kill func()) {
+			back := elsewhere(s)
+			s.declare(working, true)
+			s.Run(2 * time.Second)
+			kill()
+			apply(s, back)
+		},
+		"the protection that it has yet to take is replaced": func(s *stage, kill func()) {
+			back := elsewhere(s)
+			kill()
+			s.declare(working, true)
+			s.settleDetours()
+			apply(s, back)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, protectedHubs, 1, func(s *stage) {
+				s.obtain(time.Second, "a film", silentEast, s.request("vod", silentUse, 2*time.Minute))
+				story(s, s.Machines[silentEast].Kill)
+				for _, when := range []string{"at once", "once the detours have settled"} {
+					if room := s.roomAt(liveWest); room > unit.Gbps-silentUse {
+						s.failf(check.Overbooked, "%s, the west books %d kbps beside the film", when, room)
+					}
+					s.settleDetours()
 				}
-			})))
-			s.Run(time.Second)
-		}
-		s.declare(cut, true)
-		s.settleDetours()
-		s.promise(s.roomAt(liveWest) <= unit.Gbps-silentUse, check.Overbooked, "the west books the room that the film takes")
-	})
+				s.Run(3 * time.Minute)
+				s.settleDetours()
+				s.expectRoom(liveWest, unit.Gbps, "once the dead edge's quota has returned")
+			})
+		})
+	}
 }
