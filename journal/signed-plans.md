@@ -109,7 +109,7 @@ Edits of a credential file now take turns under a lock, and a run keeps the key 
 
 That tester also found that the signature had hidden an older guard. With the rule that only steward machines are believed taken out, `TestAnEdgesKeyChangesNoPlan` still passed. It now also runs before `finish-upgrade`, and fails there without the rule.
 
-The recovery from a theft had been reasoned and never run. As it was written, it left the thief's paths in force, left gateways with the thief, and restarted too few nodes. The manual now has [six steps](../docs/operating/credentials.md#recover-from-a-theft).
+The recovery from a theft had been reasoned and never run. As it was written, it left the thief's paths in force, left gateways with the thief, and restarted too few nodes. The manual now has [six steps](../docs/operating/incidents/stolen-key.md).
 One claim was too dark. A node that has once confirmed its plan goes on taking tokens whatever a thief names, so the revocation went through while the thief was still connected.
 
 These were weighed and not built:
