@@ -106,6 +106,7 @@ type Machine struct {
 	c     Config
 	phase phase
 	run   wire.Run
+	began unit.Mono
 
 	witnesses
 	wentBack  bool      // A witness has heard past the disk.
@@ -122,7 +123,7 @@ func New(c Config) *Machine {
 	if c.Partner == nil && c.Disk.outdatesMark(own.Lineage) { // A half's log also gains runs by following.
 		c.Disk.Log = trail.Unmarked
 	}
-	m := &Machine{c: c, run: wire.Run{ID: c.Run}, out: Outcome{Log: c.Own, From: own.Lineage.Head()}}
+	m := &Machine{c: c, run: wire.Run{ID: c.Run}, began: c.Clock.Mono(), out: Outcome{Log: c.Own, From: own.Lineage.Head()}}
 	m.witnesses = witnesses{waitUntil: c.Clock.Mono().Add(witnessWait), self: c.Self, env: c.Env, own: own, marked: c.Disk.Last.Mark, seen: max(m.out.From.Number, c.Disk.Last.Mark.Number)}
 	if c.Partner != nil && m.out.From.Number > m.marked.Number {
 		m.marked.Pos = 0 // That run confirmed none of the frames that the other machine lacked when it took over.
@@ -246,7 +247,11 @@ func (m *Machine) Flush() unit.Mono {
 	if m.alone {
 		m.c.Clock.Reckon(m.plan.Lease)
 	}
-	return m.ask(m.run.ID)
+	wake := m.ask(m.run.ID)
+	if m.phase == choosing && now < m.breakAt() {
+		wake = min(wake, m.breakAt())
+	}
+	return wake
 }
 
 // step does what the phase calls for, and returns the phase to be in.
@@ -359,7 +364,7 @@ func (m *Machine) weigh(final bool) phase {
 	log, own := m.out.Log.State, m.c.Own.State
 	inherited := m.crossExamine(Verdict{view.ClosedLog, "a backup holds the log of a run that stopped cleanly"}, log)
 	inherits := log != own && log.Closed && !m.c.Disk.refutation().ForcesBreak() && inherited.Kind != view.Broke
-	if inherits {
+	if final = final && m.now >= m.breakAt(); inherits {
 		final = m.heardEnough()
 	}
 	if !final || !m.c.Clock.Trusted() || m.c.Unsaved() > 0 {
@@ -432,10 +437,30 @@ func (m *Machine) firstSequence() uint64 {
 // leastIncarnation keeps two incarnations' names apart by more than the events that the first can ever make.
 const leastIncarnation = time.Second / 2
 
+// timeOfBreak is the latest that the true time, or any sound clock, can be.
+func (m *Machine) timeOfBreak() unit.Time {
+	return m.c.Clock.Now().Add(m.c.Clock.Lag() + clock.MaxLead)
+}
+
+// lastBreak is the latest time by which the log or a witness names an incarnation, or zero.
+func (m *Machine) lastBreak() (at unit.Time) {
+	for _, earlier := range append(m.heard(), m.out.Log.State.Lineage.Head()) {
+		at = max(at, earlier.Incarnation.Began())
+	}
+	return at
+}
+
+// breakAt is when the next incarnation may be named. Quick breaks would otherwise take the names ever further ahead of the clock,
+// and a doubt may last until max_ttl after the name. The wait need be no longer than the step from one name to the next.
+func (m *Machine) breakAt() unit.Mono {
+	lead := max(0, m.lastBreak().Sub(m.timeOfBreak()))
+	return min(m.now.Add(lead), m.began.Add(2*leastIncarnation))
+}
+
 // beginIncarnation records a break, and names what follows it.
 func (m *Machine) beginIncarnation() unit.IncarnationID {
-	log, c, refuted := m.out.Log.State, m.c.Clock, m.c.Disk.refutation()
-	gap := lineage.Gap{Taken: m.out.From.Incarnation, From: m.out.Log.Watermark, To: c.Now().Add(c.Lag() + clock.MaxLead)}
+	log, refuted := m.out.Log.State, m.c.Disk.refutation()
+	gap := lineage.Gap{Taken: m.out.From.Incarnation, From: m.out.Log.Watermark, To: m.timeOfBreak()}
 	switch {
 	case m.aloneFrom != 0: // Whichever log is taken, another may have been written beside it since.
 		gap.From, m.out.UndatedRun = min(gap.From, m.aloneFrom), true
@@ -444,9 +469,7 @@ func (m *Machine) beginIncarnation() unit.IncarnationID {
 		m.out.UndatedRun = log.BeganAt == 0
 	}
 	apart := leastIncarnation + time.Duration(m.c.Rand.Int64N(int64(leastIncarnation))) // An unheard start may have heard the same.
-	for _, earlier := range append(m.heard(), m.out.From) {
-		gap.To = max(gap.To, earlier.Incarnation.Began().Add(apart))
-	}
+	gap.To = max(gap.To, m.lastBreak().Add(apart))
 	name := unit.IncarnationAt(gap.To.Add(time.Duration(m.run.ID % unit.RunID(time.Millisecond)))) // Or it may have read the same time.
 	gap.To = name.Began()
 

@@ -15,19 +15,17 @@ import (
 
 // Chaos met each of these histories once in thousands of seeds. See journal/rare-seeds.md.
 
-func TestKnownIssueBreaksUnderASecondApartProlongTheDoubtOfAClusterOfOne(t *testing.T) {
+func TestQuickBreaksDoNotProlongTheDoubtOfAClusterOfOne(t *testing.T) {
 	alone := func() *topology.Topology {
 		net := oneLinkWith(0)
 		net.Edges, net.MaxTTL, net.Lease, net.TrustDisk = net.Edges[:1], maxTTL, lease, plan.TrustNever
 		return net
 	}
-	knownBreach(t, alone, refused, func(s *stage, quick bool) {
+	scriptOn(t, alone, 3, func(s *stage) {
 		for range 40 {
 			s.Machines[0].PowerOff()
 			s.Start(0)
-			if s.within(time.Second, "it is ready", s.ready(0)); !quick {
-				s.Run(time.Second)
-			}
+			s.within(1100*time.Millisecond, "it is ready", s.ready(0))
 		}
 		s.Run(maxTTL + lease + 3*time.Second)
 		s.promise(!s.Check.Edge(0).InDoubt, refused, "it is still in doubt")
