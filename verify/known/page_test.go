@@ -13,11 +13,12 @@ const (
 	bugsPage   = "docs/known-issues.md"
 	limitsPage = "docs/concepts/limits.md"
 	eitherPage = bugsPage + " or " + limitsPage
+	advice     = "\n**What to do.** "
 )
 
 var (
 	issueTest = regexp.MustCompile(`(?m)^func TestKnownIssue([A-Z]\w*)\(`)
-	verdict   = regexp.MustCompile(`^(Undone|Not built|Not tried)\b`)
+	verdict   = regexp.MustCompile(`(?m)^\*\*Fix\.\*\* (Undone|Not built|Not tried)\b`)
 	quoted    = regexp.MustCompile("`([^`]+)`")
 	testsLine = regexp.MustCompile(`(?m)^Tests: .*`)
 )
@@ -31,45 +32,19 @@ func read(t *testing.T, name string) string {
 	return string(text)
 }
 
-func cellsOf(row string) (cells []string) {
-	for cell := range strings.SplitSeq(strings.Trim(row, "|\n"), "|") {
-		cells = append(cells, strings.TrimSpace(cell))
+// sections returns the parts of a page that begin with a heading of one level, each up to the next.
+func sections(t *testing.T, page, level string) []string {
+	t.Helper()
+	all := strings.Split(read(t, page), "\n"+level+" ")[1:]
+	if len(all) == 0 {
+		t.Fatalf("%s has no sections", page)
 	}
-	return cells
+	return all
 }
 
-// limits returns the section of each limit, which begins with its heading.
-func limits(t *testing.T) []string {
-	t.Helper()
-	sections := strings.Split(read(t, limitsPage), "\n## ")[1:]
-	if len(sections) == 0 {
-		t.Fatalf("%s has no sections", limitsPage)
-	}
-	return sections
-}
-
-// column returns the cells under a heading, in all of the tables of bugs.
-func column(t *testing.T, heading string) (cells []string) {
-	t.Helper()
-	for block := range strings.SplitSeq(read(t, bugsPage), "\n\n") {
-		var rows [][]string
-		for line := range strings.Lines(block) {
-			rows = append(rows, cellsOf(line))
-		}
-		if !strings.HasPrefix(block, "|") || !slices.Contains(rows[0], heading) {
-			continue
-		}
-		for _, row := range rows[2:] {
-			if len(row) != len(rows[0]) {
-				t.Fatalf("the row %q does not have the columns %q", row, rows[0])
-			}
-			cells = append(cells, row[slices.Index(rows[0], heading)])
-		}
-	}
-	if len(cells) == 0 {
-		t.Fatalf("%s has no column %q", bugsPage, heading)
-	}
-	return cells
+func headingOf(section string) string {
+	heading, _, _ := strings.Cut(section, "\n")
+	return heading
 }
 
 // shownIssues returns the names of the Go tests that show a known issue, as the pages write them.
@@ -103,7 +78,7 @@ func namesIn(lists []string) (names []string) {
 
 func testsOfBugs(t *testing.T) []string {
 	t.Helper()
-	return namesIn(column(t, "Test"))
+	return namesIn(testsLine.FindAllString(read(t, bugsPage), -1))
 }
 
 func testsOfLimits(t *testing.T) []string {
@@ -142,18 +117,17 @@ func TestNoTestIsOnBothPages(t *testing.T) {
 }
 
 func TestThePageOfLimitsGivesEachAdviceAndTests(t *testing.T) {
-	for _, section := range limits(t) {
-		if !strings.Contains(section, "\n**What to do.** ") || len(namesIn(testsLine.FindAllString(section, -1))) == 0 {
-			heading, _, _ := strings.Cut(section, "\n")
-			t.Errorf("%q in %s must say what to do, and name its tests", heading, limitsPage)
+	for _, section := range sections(t, limitsPage, "##") {
+		if !strings.Contains(section, advice) || len(namesIn(testsLine.FindAllString(section, -1))) == 0 {
+			t.Errorf("%q in %s must say what to do, and name its tests", headingOf(section), limitsPage)
 		}
 	}
 }
 
-func TestThePageOfBugsSaysOfEachWhetherItHasAFix(t *testing.T) {
-	for _, cell := range column(t, "Fix") {
-		if !verdict.MatchString(cell) {
-			t.Errorf("%s gives the fix %q, which it does not define. What has no fix belongs in %s", bugsPage, cell, limitsPage)
+func TestThePageOfBugsGivesEachAdviceAndSaysWhetherItHasAFix(t *testing.T) {
+	for _, bug := range sections(t, bugsPage, "###") {
+		if strings.Count(bug, advice) != 1 || strings.Count(bug, "\n**Fix.** ") != 1 || !verdict.MatchString(bug) {
+			t.Errorf("%q in %s must say what to do, and give one of the fixes that the page defines. What has no fix belongs in %s", headingOf(bug), bugsPage, limitsPage)
 		}
 	}
 }
