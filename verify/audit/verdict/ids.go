@@ -272,9 +272,7 @@ func (j *judge) checkAnswer(s story, op *history.Op) (Name, string) {
 			return WrongAnswer, "names no link of its path"
 		}
 	}
-	if why := j.checkWait(op); why != "" {
-		return WrongAnswer, why
-	}
+	j.checkWait(s, op)
 	k := j.know(s, op)
 	if k.ended != nil || k.kept != nil && op.Sent > k.ceiling {
 		j.Evidence[deadReads]++

@@ -32,23 +32,6 @@ func (j *judge) keepsTags(s story, op *history.Op) bool {
 	return op.Got.Tags == want
 }
 
-// checkWait wants a call that may wait to be told that quota is on its way only once its time is up.
-func (j *judge) checkWait(op *history.Op) (why string) {
-	if op.Outcome == history.Live && op.Fallback != 0 && op.Got.Kbps == op.Fallback {
-		j.Evidence[Fallbacks]++
-	}
-	if op.Wait == 0 {
-		return ""
-	}
-	j.Evidence[Waits]++
-	if took := op.Done - op.Sent; j.settled(op) && took > op.Wait+refillLimit {
-		j.violate(SlowWait, "%s %s waited %v, and had allowed %v", op.Edge, op.ID, took, op.Wait)
-	} else if op.Reason == "REASON_QUOTA_ON_ITS_WAY" && took < op.Wait-j.Skew && j.settled(op) && !op.Repeated {
-		return "did not wait for quota that was on its way"
-	}
-	return ""
-}
-
 // checkRepeat wants a Reserve that waited to take no effect once its repeat has been rejected.
 func (j *judge) checkRepeat(s story) {
 	i := slices.IndexFunc(s, func(op *history.Op) bool {

@@ -29,6 +29,24 @@ func (j *judge) settled(op *history.Op) bool {
 	return op.Sent > recovery && !j.removed(op.Edge, op.Sent)
 }
 
+// failedBesideRoom reports whether a Reserve went without its best choice, though every link of its route had room for that and was under 95%.
+func (j *judge) failedBesideRoom(op *history.Op, route []string, levels map[string]level) bool {
+	fellBack := op.Outcome == history.Live && op.Got.Kbps < op.Asked.Kbps
+	if op.Outcome != history.Rejected && !fellBack {
+		return op.Outcome != history.Live
+	}
+	return !slices.ContainsFunc(route, func(id string) bool {
+		used, capacity := levels[id].peak(span{op.Sent, op.Done}).kbps, j.Network.Limit(id, op.Tags.Class)
+		return pastPromise(used, capacity) || used+op.Asked.Kbps > capacity || (fellBack || op.Reason == history.OverLimit) && j.atLimit(op, id)
+	})
+}
+
+func pastPromise(used, capacity history.Kbps) bool { return used*100 >= capacity*95 }
+
+func (j *judge) crossesThin(route []string) bool {
+	return slices.ContainsFunc(route, func(id string) bool { return j.Network.Links[id].Thin })
+}
+
 // checkRejects counts first answers other than an admit of the best choice while every link of the path had room
 // and was under 95%: by what was held, which decides, and by what was live, which is shown too.
 func (j *judge) checkRejects() {
@@ -49,17 +67,8 @@ func (j *judge) checkRejects() {
 			continue
 		}
 		route := j.planAt(op.Sent).Route(op.Edge, op.Asked.Path)
-		hadRoom := func(levels map[string]level) bool {
-			fellBack := op.Outcome == history.Live && op.Got.Kbps < op.Asked.Kbps
-			if op.Outcome != history.Rejected && !fellBack {
-				return op.Outcome != history.Live
-			}
-			return !slices.ContainsFunc(route, func(id string) bool {
-				used, capacity := levels[id].peak(span{op.Sent, op.Done}).kbps, j.Network.Limit(id, op.Tags.Class)
-				return used*100 >= capacity*95 || used+op.Asked.Kbps > capacity || (fellBack || op.Reason == history.OverLimit) && j.atLimit(op, id)
-			})
-		}
-		isThin := slices.ContainsFunc(route, func(id string) bool { return j.Network.Links[id].Thin })
+		hadRoom := func(levels map[string]level) bool { return j.failedBesideRoom(op, route, levels) }
+		isThin := j.crossesThin(route)
 		if !isThin && j.Network.Protect[op.Asked.Path] == nil && hadRoom(held) {
 			j.missed = append(j.missed, op)
 		}

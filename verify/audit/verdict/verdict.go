@@ -103,6 +103,7 @@ const (
 	Joins              = "admits to a flowing group"
 	UrgentAdmits       = "urgent admits"
 	Waits              = "calls that could wait"
+	SkippedWaits       = "waits skipped on a link past 95%"
 	Fallbacks          = "second choices taken"
 	EventLives         = "lives matched with their events"
 	KeptAhead          = "refusals for a planned outage"
@@ -194,6 +195,7 @@ type judge struct {
 	lesser      map[string][]*history.Op // what lesserOn has found
 	callEdges   map[string]string        // by the id of each reservation that a peer asked for
 	unconfirmed []withheld
+	hasty       []*history.Op     // the calls that could wait, and did without their best choice before their time was up
 	missed      []*history.Op     // the false rejects, in settled time or not
 	overdue     map[string][]span // by link: when quota was frozen within LimitLateQuota
 }
@@ -244,6 +246,7 @@ func Judge(r *history.Record, needs ...string) Verdict {
 	j.checkExits()
 	j.checkSureAdmits()
 	j.checkRejects()
+	j.checkHaste()
 	j.checkAdvice()
 	j.checkLatency()
 	j.checkStalls()
