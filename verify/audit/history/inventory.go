@@ -23,7 +23,11 @@ func (n Network) FullName(link string) string {
 // inventory gives the keys that take the place of a topology's links and edges. Routing them must give the network's paths.
 func (n Network) inventory() (nodes, circuits, services []map[string]any) {
 	for _, e := range n.Edges {
-		nodes = append(nodes, map[string]any{"id": e.ID, "edge": true, "region": e.Region, "subscribers": e.Subscribers, "trust_disk": e.TrustDisk})
+		node := map[string]any{"id": e.ID, "edge": true, "region": e.Region, "subscribers": e.Subscribers, "trust_disk": e.TrustDisk, "trust_rtc": e.TrustRTC}
+		if e.Standby != nil {
+			node["standby"] = e.Standby
+		}
+		nodes = append(nodes, node)
 	}
 	routers := map[string]bool{}
 	for _, id := range slices.Sorted(maps.Keys(n.Circuits)) {

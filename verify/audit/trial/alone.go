@@ -35,6 +35,22 @@ var alone = Trial{
 	},
 }
 
+// aloneBoxes has Ensure and hints meet edges that go on alone, also after a clean reboot and past their lease.
+var aloneBoxes = Trial{
+	Name: "alone-boxes", maxTTL: longTTL, lease: 24 * time.Second, keeps: true, trusted: true, machines: true, rich: true, batteries: traffic.Regions,
+	Needs: []string{verdict.AloneStarts, verdict.StoppedAlone, verdict.LapsedLeases, verdict.Ensured, verdict.Foretold},
+	script: func(s *stage) {
+		s.Zap()
+		s.Hint()
+		s.cutAround("south-1", func() { s.wait(0.5); s.rebootCleanly("south-1", 0.2); s.wait(6) })
+		s.wait(settle)
+		s.cutAround("west-1", func() { s.wait(0.5); s.powerOff("west-1"); s.wait(6) })
+		s.wait(settle)
+		s.cutAround("north-1", func() { s.rebootCleanly("north-1", 0.2); s.wait(24) })
+		s.wait(settle + 2)
+	},
+}
+
 // mixedFaults is how many faults and commands each region of a cabinets trial gets.
 const mixedFaults = 17
 

@@ -23,13 +23,10 @@ const hold = 2 * time.Second
 // night is the trial of outages. The script works out the routes by itself, and the record holds the cluster to them.
 var night = Trial{Name: "night", routed: true, gateways: true, machines: true, rich: true, spare: true,
 	Needs: []string{verdict.Moved, verdict.MovesBack, verdict.Stranded, verdict.EventLives, verdict.KeptAhead}, script: func(s *stage) {
-		outage := func(args ...string) func() {
-			return func() { s.must(s.cluster.command(append([]string{"outage"}, args...)...)) }
-		}
 		// A planned outage begins by itself, through the crash of an edge and a change of every leader.
 		from := s.Now() + 9*time.Second
 		until := from + 30*time.Second // The alarms must be over by then, also on a slow disk.
-		outage("add", ways[0], "--from", s.Time(from), "--until", s.Time(until))()
+		s.outage("add", ways[0], "--from", s.Time(from), "--until", s.Time(until))()
 		announced := s.Now()
 		s.until(from - 4500*time.Millisecond)
 		s.kill("south-1", 0)
@@ -55,19 +52,23 @@ var night = Trial{Name: "night", routed: true, gateways: true, machines: true, r
 		s.expectWayBetween("end of the hold", ways[1], 0, cleared+2*hold, taken+2*hold)
 
 		// A second outage of the first circuit outlasts the planned one, and everybody's memory.
-		outage("add", ways[0])()
+		s.outage("add", ways[0])()
 		s.inTime("the second outage", until)
 		s.until(until + time.Second)
 		s.kill("all", 0.2)
 		s.wait(settle)
-		s.reroute("outage end", ways[0], outage("end", ways[0]))
+		s.reroute("outage end", ways[0], s.outage("end", ways[0]))
 		s.wait(settle)
 		announced, until = s.Now(), s.Now()+4*time.Second
-		s.cutAround("west-2", func() { s.reroute("outage add", ways[1], outage("add", ways[0], "--until", s.Time(until))); s.wait(1) })
+		s.cutAround("west-2", func() { s.reroute("outage add", ways[1], s.outage("add", ways[0], "--until", s.Time(until))); s.wait(1) })
 		s.expectWay("planned end", ways[0], announced, until)
 		s.until(until)
 		s.wait(settle + 2)
 	}}
+
+func (s *stage) outage(args ...string) func() {
+	return func() { s.must(s.cluster.command(append([]string{"outage"}, args...)...)) }
+}
 
 func (s *stage) until(at time.Duration) { s.wait((at - s.Now()).Seconds()) }
 

@@ -38,7 +38,7 @@ func Together(mixes uint64) []Trial {
 	for n := range mixes {
 		trials = append(trials, mixed(n+1), storm(n+1), powerCuts(n+1), cabinets(n+1))
 	}
-	return slices.Concat(upgrades, paired, []Trial{alone, night, hinted, recertified}, fronted, trials, operated, started, recovered, featured, bare, handed, seated, combined)
+	return slices.Concat(upgrades, paired, []Trial{alone, aloneBoxes, night, pairNight, hinted, recertified}, fronted, trials, operated, started, recovered, featured, bare, handed, seated, combined)
 }
 
 // scripted are the trials of one fault at a time.

@@ -12,6 +12,8 @@ import (
 const (
 	AloneStarts      = "starts that had to go on alone"
 	UnmeasuredStarts = "starts that had to reject and release"
+	LapsedLeases     = "calls refused past a lease"
+	StoppedAlone     = "clean reboots that had to go on alone"
 )
 
 const (
@@ -21,8 +23,32 @@ const (
 )
 
 // mayGoOnAlone reports whether a fault has left an edge with the open log of a trusted disk.
-func (j *judge) mayGoOnAlone(f history.Fault, edge string) bool {
-	return f.Kind == history.Crash && !f.Stops() && j.edgeNamed(edge).TrustDisk
+// A clean stop does so only if it reaches nobody. A pair always waits for its home.
+func (j *judge) mayGoOnAlone(f, cut history.Fault, edge string) bool {
+	open := !f.Stops() || len(cut.Nodes()) == 1 && cut.Began < f.Start
+	return f.Kind == history.Crash && open && j.edgeNamed(edge).TrustDisk && j.edgeNamed(edge).Standby == nil
+}
+
+// checkLapse wants an edge that has rebooted in a cut to confirm nothing once its lease is over.
+func (j *judge) checkLapse(f, cut history.Fault, edge string) {
+	if len(cut.Nodes()) > 1 {
+		return // It may still reach a steward.
+	}
+	lapsed := span{max(f.Ending, cut.Began+j.planAt(cut.Start).Lease+j.Skew), cut.Ending}
+	calls := slices.Clone(j.byEdge[edge])
+	for i := range j.Wishes {
+		calls = append(calls, &j.Wishes[i].Op)
+	}
+	for _, op := range calls {
+		switch {
+		case op.Edge != edge || !lapsed.has(op.Sent) || !lapsed.has(op.Done):
+		case op.Outcome == history.Live && !op.Got.Unconfirmed:
+			j.violate(StaleAnswer, "%v: its lease was over by %.3f, yet %s got %v", f, lapsed.from.Seconds(), op.ID, op)
+			return
+		case op.Reason == history.CatchingUp:
+			j.Evidence[LapsedLeases]++
+		}
+	}
 }
 
 func (j *judge) edgeNamed(id string) history.Edge {
@@ -59,6 +85,9 @@ func (j *judge) checkAlone(f, cut history.Fault, edge string) {
 		return
 	}
 	j.Evidence[AloneStarts]++
+	if f.Stops() {
+		j.Evidence[StoppedAlone]++
+	}
 	j.within(SlowRestart, first(history.Reserve, history.Live), aloneLimit, fmt.Sprintf("%v: first admit while cut off", f))
 	j.within(SlowRestart, first(history.Extend, history.Live), aloneLimit, fmt.Sprintf("%v: first renewal while cut off", f))
 	var renewals int

@@ -154,9 +154,10 @@ func (j *judge) checkWaitsForHome() {
 			for _, cut := range j.Faults {
 				switch {
 				case cut.Kind != history.Cut || !cut.Hits(edge) || f.Ending <= cut.Began || cut.Ending <= f.Ended:
-				case j.mayGoOnAlone(f, edge):
+				case j.mayGoOnAlone(f, cut, edge):
 					j.expectSilence(f, edge, min(cut.Ending, f.Ending+witnessWait), HomeWaits)
 					j.checkAlone(f, cut, edge)
+					j.checkLapse(f, cut, edge)
 				default:
 					j.expectSilence(f, edge, cut.Ending, HomeWaits)
 				}
