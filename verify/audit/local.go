@@ -23,7 +23,7 @@ func newLocalCommand() *cobra.Command {
 	cmd.Flags().Uint64Var(&seed, "seed", 1, "draws the requests and the random faults")
 	cmd.Flags().Uint64Var(&mixes, "mixes", 2, "how many trials of random faults")
 	cmd.Flags().StringSliceVar(&only, "only", nil, "run only the trials whose names match these patterns, such as 'random-*'")
-	cmd.Flags().IntVar(&parallel, "parallel", 4, "how many trials at a time; each needs about three cores")
+	cmd.Flags().IntVar(&parallel, "parallel", 4, "into how many lanes to part the cores; a trial takes one or two, and each should have eight")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		dir, err := os.MkdirTemp("", "audit-")
 		if err != nil {
@@ -43,36 +43,37 @@ func newLocalCommand() *cobra.Command {
 			}
 		}
 
-		var mu sync.Mutex
-		var verdicts []verdict.Verdict
-		run := func(t trial.Trial) error {
-			if !chosen(t) {
-				return nil
-			}
-			record, err := playApart(cmd.Context(), args[0], filepath.Join(dir, t.Name), seed, mixes)
-			if record == nil {
-				return fmt.Errorf("%s: %w", t.Name, err)
-			}
-			v := verdict.Judge(record, t.Needs...)
-			if err != nil {
-				v.Violations[verdict.Empty] = append(v.Violations[verdict.Empty], "a step of the script failed, as printed above")
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			fmt.Printf("\n== %s\n", t.Name)
-			v.Print(os.Stdout, 2)
-			verdicts = append(verdicts, v)
-			return nil
-		}
-		if err := run(trial.Quiet); err != nil {
+		free, err := newLanes(parallel)
+		if err != nil {
 			return err
 		}
-		var lanes errgroup.Group
-		lanes.SetLimit(max(parallel, 1))
-		for _, t := range trial.Together(mixes) {
-			lanes.Go(func() error { return run(t) })
+		var mu sync.Mutex
+		var verdicts []verdict.Verdict
+		var running errgroup.Group
+		start := func(t trial.Trial, width int) {
+			if !chosen(t) {
+				return
+			}
+			cores, giveBack := free.take(width)
+			running.Go(func() error {
+				defer giveBack()
+				v, err := playApart(cmd.Context(), cores, args[0], filepath.Join(dir, t.Name), seed, mixes)
+				if err != nil {
+					return fmt.Errorf("%s: %w", t.Name, err)
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				fmt.Printf("\n== %s\n", t.Name)
+				v.Print(os.Stdout, 2)
+				verdicts = append(verdicts, v)
+				return nil
+			})
 		}
-		if err := lanes.Wait(); err != nil {
+		start(trial.Quiet, cap(free))
+		for _, t := range trial.Together(mixes) {
+			start(t, t.Lanes())
+		}
+		if err := running.Wait(); err != nil {
 			return err
 		}
 		if verdicts == nil {

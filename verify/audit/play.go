@@ -2,7 +2,7 @@ package main
 
 import (
 	"context"
-	"errors"
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -13,25 +13,28 @@ import (
 	"github.com/spf13/cobra"
 
 	"headroom/verify/audit/control"
-	"headroom/verify/audit/history"
 	"headroom/verify/audit/trial"
+	"headroom/verify/audit/verdict"
 )
 
 const recordFile = "record"
 
-// playApart runs the trial that dir is named for in a process of its own. On a shared heap, one
-// trial's record being gathered and judged stops the loads of all the others. A script that failed gives its record too.
-func playApart(ctx context.Context, binary, dir string, seed, mixes uint64) (*history.Record, error) {
+// playApart runs and judges the trial that dir is named for in a process of its own, on the listed cores.
+// On a shared heap, one trial's record being gathered and judged stops the loads of all the others.
+func playApart(ctx context.Context, cores, binary, dir string, seed, mixes uint64) (v verdict.Verdict, _ error) {
 	self, err := os.Executable()
 	if err != nil {
-		return nil, err
+		return v, err
 	}
-	child := exec.CommandContext(ctx, self, "play", "--seed", fmt.Sprint(seed), "--mixes", fmt.Sprint(mixes), "--", binary, dir)
+	child := exec.CommandContext(ctx, "taskset", "--cpu-list", cores, self, "play", "--seed", fmt.Sprint(seed), "--mixes", fmt.Sprint(mixes), "--", binary, dir)
 	child.Stderr = os.Stderr
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) } // it has a cluster to stop
-	failed := child.Run()
-	record, err := history.Load(filepath.Join(dir, recordFile))
-	return record, errors.Join(failed, err)
+	judged, err := child.Output()
+	if err != nil {
+		return v, err
+	}
+	err = json.Unmarshal(judged, &v)
+	return v, err
 }
 
 func newPlayCommand() *cobra.Command {
@@ -46,13 +49,20 @@ func newPlayCommand() *cobra.Command {
 			return fmt.Errorf("no trial is named %q", name)
 		}
 		record, err := trials[i].Run(cmd.Context(), args[0], args[1], seed)
-		if err != nil {
-			err = fmt.Errorf("%s: %w", name, err)
-		}
 		if record == nil {
 			return err
 		}
-		return errors.Join(err, record.Save(filepath.Join(args[1], recordFile)))
+		if err != nil {
+			fmt.Fprintf(os.Stderr, "%s: %v\n", name, err)
+		}
+		if err := record.Save(filepath.Join(args[1], recordFile)); err != nil {
+			return err
+		}
+		v := verdict.Judge(record, trials[i].Needs...)
+		if err != nil {
+			v.Violations[verdict.Empty] = append(v.Violations[verdict.Empty], "a step of the script failed, as printed above")
+		}
+		return json.NewEncoder(os.Stdout).Encode(v)
 	}
 	return cmd
 }

@@ -46,6 +46,14 @@ type Trial struct {
 	script   func(*stage)
 }
 
+// Lanes is how many shares of a machine the trial needs. Most keep three or four cores busy, and these up to seven.
+func (t Trial) Lanes() int {
+	if t.paired || t.gateways || t.tenants || t.Upgrades {
+		return 2
+	}
+	return 1
+}
+
 // A collection of the load's heap slows it for a tenth of a second or more, which would count as the
 // edges' latency. So garbage is collected a while after each repair, in time that is not settled.
 const (
@@ -117,8 +125,8 @@ func (t Trial) Run(ctx context.Context, binary, dir string, seed uint64) (*histo
 	if err := os.Mkdir(dir, 0o755); err != nil {
 		return nil, err
 	}
-	debug.SetGCPercent(-1)
-	debug.SetMemoryLimit(heapLimit)
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(heapLimit))
 	network := t.network()
 	c := newCluster(binary, dir)
 	if t.Upgrades {
