@@ -60,7 +60,10 @@ var night = Trial{Name: "night", routed: true, gateways: true, machines: true, r
 		s.reroute("outage end", ways[0], s.outage("end", ways[0]))
 		s.wait(settle)
 		announced, until = s.Now(), s.Now()+4*time.Second
-		s.cutAround("west-2", func() { s.reroute("outage add", ways[1], s.outage("add", ways[0], "--until", s.Time(until))); s.wait(1) })
+		s.cutAround("west-2", func() {
+			s.reroute("outage add", ways[1], s.outage("add", ways[0], "--until", s.Time(until)))
+			s.wait(1)
+		})
 		s.expectWay("planned end", ways[0], announced, until)
 		s.until(until)
 		s.wait(settle + 2)

@@ -12,7 +12,8 @@ import (
 
 // pairNight has takeovers meet what else a leader knows: sequences, hints, new certificates, a trial, and outages.
 var pairNight = Trial{Name: "pair-night", paired: true, routed: true, machines: true, rich: true, spare: true, trusted: true, batteries: traffic.Regions, lease: 12 * time.Second,
-	Needs: append(pairEvidence, verdict.Ensured, verdict.LateWishes, verdict.ReusedIDs, verdict.Foretold, verdict.Advice, verdict.KeptAhead, verdict.Moved, verdict.MovesBack, verdict.HomeWaits),
+	Needs: append(pairEvidence, verdict.Ensured, verdict.LateWishes, verdict.ReusedIDs, verdict.Foretold, verdict.Advice, verdict.KeptAhead, verdict.Moved, verdict.MovesBack,
+		verdict.DetourAdmits, verdict.HomeWaits),
 	script: func(s *stage) {
 		takeOver := func(fault func(string, float64), seconds float64) {
 			s.eachPair(func(edge string, _ *rand.Rand) { fault(s.leaderOf(edge), seconds) })
@@ -42,6 +43,10 @@ var pairNight = Trial{Name: "pair-night", paired: true, routed: true, machines: 
 		takeOver(s.cut, 1.3)
 		s.reroute("outage end", ways[0], s.outage("end", ways[0]))
 		takeOver(s.darken, 0.3)
+		s.wait(settle)
+
+		// An edge that is cut off goes on admitting on its old way, so the others must leave it room on the new one.
+		s.cutAround("north-1", func() { s.reroute("outage add", ways[1], s.outage("add", ways[0])); s.wait(5) })
 		s.wait(settle)
 
 		// A pair does not go on alone, though its disks and its battery clocks are trusted.

@@ -46,10 +46,13 @@ func (j *judge) latencies(chosen func(*history.Op) bool) (times []time.Duration)
 	return times
 }
 
-// limitP99 holds answers to 5 ms, unless the disk was measured to be slower than the promise assumes.
 func (j *judge) limitP99(what string, chosen func(*history.Op) bool) {
-	defer j.compareWithMachine(j.firsts(chosen))
-	times := j.latencies(chosen)
+	j.limitTimes(what, j.latencies(chosen))
+	j.compareWithMachine(j.firsts(chosen))
+}
+
+// limitTimes holds answers to 5 ms, unless the disk was measured to be slower than the promise assumes.
+func (j *judge) limitTimes(what string, times []time.Duration) {
 	what = fmt.Sprintf("%s: p50 %v, p99", what, rounded(percentile(times, 50)))
 	if sync := percentile(j.Syncs, 99); sync > quickSync {
 		j.figure("%s: %v (NOT JUDGED: the disk's own p99 was %v)", what, rounded(percentile(times, 99)), rounded(sync))

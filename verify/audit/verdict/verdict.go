@@ -224,6 +224,7 @@ func Judge(r *history.Record, needs ...string) Verdict {
 	}
 	j.checkForecasts()
 	j.checkLinks()
+	j.checkDetours()
 	j.checkScopes()
 	j.checkLimits()
 	j.checkBundles()

@@ -364,7 +364,7 @@ var cases = []example{
 }
 
 func TestNamesEachViolation(t *testing.T) {
-	for _, c := range slices.Concat(cases, adviceCases, operatorCases, startCases, featureCases, changeCases, tailCases, tenantCases, doorCases, pairCases, waitCases, aloneCases) {
+	for _, c := range slices.Concat(cases, adviceCases, operatorCases, startCases, featureCases, changeCases, tailCases, tenantCases, doorCases, pairCases, waitCases, aloneCases, detourCases) {
 		t.Run(c.name, func(t *testing.T) {
 			s := newScript()
 			s.admit(1, "a1", 60, 6)

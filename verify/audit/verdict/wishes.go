@@ -20,6 +20,12 @@ const (
 // sequenceKept is the minute for which an edge remembers a sequence, less the age of the oldest that a late copy can find still counting.
 const sequenceKept = 45 * time.Second
 
+const (
+	reasonRejectedBefore = "REASON_REJECTED_BEFORE"
+	// smallWish is the most hundredths of the link with room that are sure to be free.
+	smallWish = 5
+)
+
 // wishes is all the calls on one id, in the order sent.
 type wishes []*history.Wish
 
@@ -41,6 +47,30 @@ func (j *judge) checkWishes() {
 				j.noteWatching(all, w)
 			}
 		}
+	}
+	j.checkService()
+}
+
+// checkService holds Ensure to promises 3 and 5 in settled time. The boxes ask so little of the link with room that all must fit.
+func (j *judge) checkService() {
+	var times []time.Duration
+	for i := range j.Wishes {
+		w := &j.Wishes[i]
+		if w.Done > j.Length || !j.settled(&w.Op) {
+			continue
+		}
+		if w.Call == history.Ensure && w.Wait == 0 {
+			times = append(times, w.Done-w.Sent)
+		}
+		switch small := w.Asked.Path == "wide" && w.Asked.Kbps*100 <= j.Network.Links["wide"].Capacity*smallWish; {
+		case w.Outcome == history.Uncertain || w.Outcome == history.NotLeader:
+			j.violate(Stalled, "it had no answer, with no fault about: %v", w)
+		case w.Outcome == history.Rejected && small && w.Reason != reasonRejectedBefore:
+			j.violate(FalseRejects, "it was rejected on a link with room: %v", w)
+		}
+	}
+	if times != nil {
+		j.limitTimes("settled ensures", times)
 	}
 }
 

@@ -62,6 +62,12 @@ func TestNamesEachViolationOfEnsure(t *testing.T) {
 		"a slow one shows it renewed":      {WrongAnswer, func(s *script) { s.listTwice(4.5, 0); s.wish(3.2, 5, 20, history.Live) }},
 		"it begins again during a listing": {right, func(s *script) { s.listTwice(3.5, 1); s.switchOff(3.1, 5); s.wish(3.2, 6, 20, history.Live) }},
 		"a box overbooks":                  {Overbooked, func(s *script) { s.wish(3, 6, 50, history.Live) }},
+		"it has no answer":                 {Stalled, func(s *script) { s.wish(3, 5, 20, history.Uncertain) }},
+		"it is rejected beside room":       {FalseRejects, func(s *script) { s.wish(9, 6, 5, history.Rejected) }},
+		"it is slow": {SlowAnswers, func(s *script) {
+			s.wish(3, 5, 20, history.Live).Done = at(3.006)
+			s.wish(3.5, 5, 20, history.Live).Done = at(3.506)
+		}},
 		"a repeat lowers it": {WrongTerms, func(s *script) {
 			s.Wishes[0].Fallback = 10
 			w := s.wish(3, 5, 20, history.Live)
