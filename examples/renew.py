@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Acts as a set-top box: watches each channel for a while, and then switches off. It needs the package in clients/python."""
+"""Acts as a set-top box: watches each channel for a while, and then switches off."""
 
 import argparse
 import contextlib
@@ -31,8 +31,11 @@ def show(status: headroom.Status) -> None:
 
 addresses = args.edge.split(",")
 client = headroom.Client.from_credential(addresses, args.credential) if args.credential else headroom.Client(addresses)
-with client, headroom.Session(client, args.id, show, ttl=args.ttl) as session:
+session = headroom.Session(client, args.id, show, ttl=args.ttl)
+with contextlib.suppress(KeyboardInterrupt):
     for channel in args.channels:
         session.tune({"path": args.path, "kbps": args.kbps, "group": channel})
         with contextlib.suppress(queue.Empty):
+            # Whoever runs this may take its exit as the sign to stop, so it does not stay to release. What is left expires.
             sys.exit(f"no reservation: {failures.get(timeout=args.seconds)}")
+session.release()

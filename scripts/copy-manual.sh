@@ -5,7 +5,7 @@ set -eu
 
 to=$(cd "$1" && pwd)
 cd "$(dirname "$0")/.."
-cp -R LICENSE README.md CHANGELOG.md deploy docs examples proto "$to/"
+cp -RL LICENSE README.md CHANGELOG.md deploy docs examples proto "$to/"
 rm -r "$to/deploy/deb"
 
 # A link to something that only a clone has becomes text that says where it is.
