@@ -10,7 +10,7 @@ So: at full size, how far is a request from the limit, what do the machines do m
 
 `benchmarks/fleet/fleet.sh` ran `evening` with `--edges 479 --links 2500 --seed 22 --hold 32s`. **That is half of the full size,** since no more than 500 machines could be had.
 479 one-core virtual machines each ran one edge, its load generator and a network tunnel, with TLS and trusted disks. Twenty four-core machines were the steward machines, and one was the judge.
-The table's run is 20 s at 120,000 reserves a second, which is the target's 250 for each edge. Edges' rates follow a Zipf curve, so the median edge has 180 and the busiest 2,953.
+The table's run is 30 s at 120,000 reserves a second, which is the target's 250 for each edge. Edges' rates follow a Zipf curve, so the median edge has 180 and the busiest 2,953.
 
 `benchmarks/fleet/spent` watches each machine from outside. The kernel samples each core 97 times a second, and a sample's kernel stack says whether it was for the disk or the network. Waiting, stolen time, switches, flushes and packets are the kernel's own counters.
 A sample that is due while the host has the core is taken when the core returns, so some stolen time is counted twice, and a column can add up to more than 100.
@@ -169,9 +169,57 @@ Refills' tails are longer than 0.8.0's, although a steward's commit is a third s
 At 250,000 reserves a second the median edge had a p99 of 9.5 ms, and at 500,000 of 21 ms. At that rate the three busiest edges fell 0.1 to 1.1 s behind, so **the first thing to break is unchanged.**
 With the outage, which kills 49 nodes and cuts one more off, no call failed at a healthy edge. The survivors' p99 was 20 ms, as in the whole run, and the edge that was cut off had 6.1 ms.
 
+## After the standby
+
+The build is be2a78f5, which has the standby, hints, trial mode and the record of rejections. The method is the same, on other machines again. [The release on separate machines](the-release-on-separate-machines.md) sets it beside 0.8.0, and says what the differences mean.
+
+| 479 edges' machines | Half | 90% | Last |
+| --- | --- | --- | --- |
+| **Phases of the run, in seconds** | | | |
+| Start the edge, until it is ready | 1.63 | 1.86 | 2.17 |
+| Place the standing reservations | 0.98 | 1.82 | 4.48 |
+| Read every id back | 0.11 | 0.28 | 0.65 |
+| **The typical request, in ms** | | | |
+| From when it was due until its answer | 1.82 | 2.86 | 73.7 |
+| The limit: the bare server's on that machine | 0.58 | 0.78 | 3.81 |
+| The one over the other | 3.08 | 4.81 | 45.7 |
+| Until the generator sent it | 0.08 | 0.12 | 1.95 |
+| In the edge, as a mean | 1.54 | 2.81 | 50.7 |
+| One commit of its log, as a mean | 0.75 | 1.25 | 8.16 |
+| **The slowest 1%, in ms** | | | |
+| From when it was due until its answer | 7.17 | 24.1 | 627 |
+| The limit: the bare server's on that machine | 2.01 | 6.27 | 53.8 |
+| The one over the other | 3.66 | 9.51 | 167 |
+| Until the generator sent it | 0.91 | 9.09 | 56.6 |
+| Commits over 2.5 ms, in % | 0.94 | 6.61 | 55.2 |
+| **For each Reserve, with its share of Releases** | | | |
+| Reserves a second | 182 | 394 | 2946 |
+| The edge's CPU, in µs | 1247 | 1652 | 2837 |
+| Its context switches | 24.4 | 30.0 | 34.9 |
+| Its threads' wait for the core, in µs | 1317 | 1983 | 6734 |
+| Flushes of the disks | 3.72 | 4.52 | 5.23 |
+| Packets sent | 15.7 | 19.3 | 24.5 |
+| **A core's time, in %** | **The 90% with the lowest p99** | **The last 10%** | **Steward machines** |
+| The node computes | 11.3 | 14.4 | 9.15 |
+| It sends and receives, in the kernel | 2.53 | 3.22 | 1.78 |
+| It writes and syncs, in the kernel | 6.01 | 8.40 | 2.95 |
+| It sleeps, wakes and polls, in the kernel | 4.20 | 6.64 | 4.56 |
+| The load generator runs | 5.15 | 8.10 | 0.04 |
+| The kernel's threads and interrupts serve the disk | 1.75 | 2.29 | 1.69 |
+| Others run, such as a tunnel | 12.8 | 17.1 | 13.6 |
+| The host has taken the core | 2.00 | 23.0 | 6.45 |
+| It waits for the disk | 5.62 | 4.74 | 3.96 |
+| It waits for a request | 42.4 | 14.9 | 49.4 |
+| **Why an edge was last, by the first cause that fits** | **The 90%** | **The last 10%** | **Those over 5 ms** |
+| Its host took 1% of its core or more | 202 | 48 | 246 |
+| It had twice the median edge's requests | 9 | 0 | 7 |
+| The bare server's p99 there was 1.5 times the median | 35 | 0 | 23 |
+| Over 1% of its commits took 2.5 ms | 13 | 0 | 13 |
+| None of those | 172 | 0 | 104 |
+
 ## What stands in the way
 
-That left a question which one large machine could not answer: what does a one-core edge spend its time on now? Thirty such machines and five steward machines ran `evening` with `--edges 30 --links 300 --seed 22 --rate 6000 --skew 0`, on 33a20ba7.
+The runs after the one journal left a question which one large machine could not answer: what does a one-core edge spend its time on now? Thirty such machines and five steward machines ran `evening` with `--edges 30 --links 300 --seed 22 --rate 6000 --skew 0`, on 33a20ba7.
 
 A profile of six of them is flat. The thread that writes and syncs has 29% of the edge's time. Sending copies has 9% and reading others' 8%, taking a request 13%, and Go's scheduler 9%. No function of ours has 1% by itself.
 
