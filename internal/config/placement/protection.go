@@ -84,7 +84,8 @@ func (b Books) restated(p *plan.Plan, since plan.Rank, detours []plan.Detour) []
 			had, has := d.StateIn(p, l)
 			state := had
 			if b.read(p, p.Links[l].Steward) {
-				if state = (plan.Declaration{Link: l, Reuses: p.Links[l].Reuses}); links[l] != nil { // Otherwise the link is new.
+				state = plan.Declaration{Link: l, Reuses: p.Links[l].Reuses}
+				if links[l] != nil && links[l].Reuses == state.Reuses { // Otherwise the link is new, though its number may not be.
 					state.Down, state.At = links[l].Down, links[l].DeclaredAt
 				}
 			} else if !has {

@@ -30,7 +30,7 @@ func (s *Steward) View(holders bool) view.Steward {
 			v.Links[i].Detoured, v.Links[i].Unheard = s.leader.detours.on(k), s.leader.unheard(l.State(k.ID))
 		}
 		if s.site.Plan.Allows(plan.GrowthFeatures) {
-			v.Links[i].DeclaredAt = l.State(k.ID).At
+			v.Links[i].DeclaredAt, v.Links[i].Reuses = l.State(k.ID).At, l.State(k.ID).Reuses
 		}
 		links[k.ID] = &v.Links[i]
 	}

@@ -126,7 +126,8 @@ type Link struct {
 
 	// Unheard are the edges that have not told a leader of the link's latest state, and may have booked under any earlier one.
 	Unheard    []unit.NodeID `pb:"62" since:"8"`
-	DeclaredAt unit.Time     `pb:"63" since:"8"` // It is that state's.
+	DeclaredAt unit.Time     `pb:"63" since:"8"` // It is that state's,
+	Reuses     uint32        `pb:"64" since:"8"` // and so is this.
 }
 
 // Holder is an edge's quota on a link, or a fence.

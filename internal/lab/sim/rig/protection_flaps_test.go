@@ -134,8 +134,10 @@ func TestRoomIsKeptWhereAnApplyAndALinkDownTogetherMoveASilentEdge(t *testing.T)
 	} {
 		t.Run(name, func(t *testing.T) {
 			scriptOn(t, protectedHubs, 1, func(s *stage) {
-				s.obtain(time.Second, "a film", silentEast, s.request("vod", silentUse, 2*time.Minute))
-				story(s, s.Machines[silentEast].Kill)
+				story(s, func() { // The film comes last, so that it leaves no quota on a route that it has left.
+					s.obtain(time.Second, "a film", silentEast, s.request("vod", silentUse, 2*time.Minute))
+					s.Machines[silentEast].Kill()
+				})
 				for _, when := range []string{"at once", "once the detours have settled"} {
 					if room := s.roomAt(liveWest); room > unit.Gbps-silentUse {
 						s.failf(check.Overbooked, "%s, the west books %d kbps beside the film", when, room)
