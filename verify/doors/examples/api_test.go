@@ -72,8 +72,8 @@ func TestTheGuidesFurtherPages(t *testing.T) {
 
 	sh = blocks(t, "coding/fewer-rejections.md", "sh", 4)
 	s.run(sh[0], admitted("box-20", 25000))
-	s.run(sh[1], `^\{\}`, admitted("box-21", 25000))
-	s.run(sh[2], `"admitted"`)
+	s.soon(sh[1], `^\{\}`, admitted("box-21", 25000)) // These two do not wait for quota, so the edge may reject them at first.
+	s.soon(sh[2], `"admitted"`)
 	s.run(sh[3], admitted("box-22", 25000))
 
 	s.run(blocks(t, "coding/events.md", "sh", 1)[0], "\n"+blocks(t, "coding/events.md", "text", 1)[0]+"$")

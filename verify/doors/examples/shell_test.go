@@ -81,7 +81,7 @@ func (s *shell) run(script string, patterns ...string) {
 	rig.Check(s.t, s.try(script, patterns...))
 }
 
-// soon repeats a script that only reads, until it prints what it should.
+// soon repeats a script that is safe to repeat, until it prints what it should.
 func (s *shell) soon(script string, patterns ...string) {
 	s.t.Helper()
 	rig.Eventually(s.t, func() error { return s.try(script, patterns...) })
