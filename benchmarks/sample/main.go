@@ -1,0 +1,71 @@
+// Sample prints, as JSON, which nodes of a large cluster sample.py should run beside the edge whose folder it is given.
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"log"
+	"os"
+	"slices"
+	"strings"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/host/nodedir"
+)
+
+// coreCircuit begins the names of the links to which an outage may move the edge's paths.
+const coreCircuit = "K"
+
+type sample struct {
+	APIs     map[string]string `json:"apis"`     // By node.
+	Orderers []string          `json:"orderers"` // They are the members of the steward that orders changes.
+	Stewards []string          `json:"stewards"` // All of their members run.
+	Size     string            `json:"size"`
+}
+
+func main() {
+	if len(os.Args) != 2 {
+		log.Fatal("give an edge's folder")
+	}
+	edge, err := nodedir.OpenNode(os.Args[1])
+	if err == nil {
+		err = json.NewEncoder(os.Stdout).Encode(choose(edge.Plan, edge.ID))
+	}
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func choose(p *plan.Plan, edge unit.NodeID) sample {
+	home, _ := p.Home(edge)
+	own := map[unit.StewardID]bool{home: true}
+	for _, path := range p.Nodes[edge].Paths {
+		for _, link := range path.Links {
+			own[p.Links[link].Steward] = true
+		}
+	}
+	deals := len(own)
+	for _, l := range p.Links {
+		if strings.HasPrefix(l.Name, coreCircuit) {
+			own[l.Steward] = true
+		}
+	}
+	running := slices.Concat([]unit.NodeID{edge}, p.Nodes[edge].Peers, p.Stewards[plan.Arbiter].Seats)
+	for id := range own {
+		running = append(running, p.Stewards[id].Seats...)
+	}
+	s := sample{APIs: map[string]string{}, Size: fmt.Sprintf("%d links and %d stewards; the edge deals with %d", len(p.Links), len(p.Stewards), deals)}
+	for _, id := range running {
+		s.APIs[p.Nodes[id].Name] = p.Nodes[id].APIAddr
+	}
+	for _, id := range p.Stewards[plan.Arbiter].Seats {
+		s.Orderers = append(s.Orderers, p.Nodes[id].Name)
+	}
+	for _, steward := range p.Stewards {
+		if !slices.ContainsFunc(steward.Seats, func(id unit.NodeID) bool { return !slices.Contains(running, id) }) {
+			s.Stewards = append(s.Stewards, steward.Name)
+		}
+	}
+	return s
+}
