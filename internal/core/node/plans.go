@@ -77,6 +77,7 @@ func (n *Node) Propose(p *planlog.Proposal) error {
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", ErrNotSigned, err)
 	}
+	n.plans.Expect(p)
 	if next.Rank().Arbiter > current.Rank().Arbiter && current.HasAuthority(n.self) {
 		n.savePlan(p.Order)
 		return nil

@@ -60,6 +60,7 @@ type Log struct {
 	refused   plan.Rank    // The node has said why it refuses this plan, and need not say so each second.
 	disobeyed plan.Rank    // The order for this plan was refused, and need not be read in each step.
 	reading   bool
+	ordering  ordering
 
 	// These describe the newest plan, saved or not.
 	digest  wire.Digest // Zero until it is first needed.
@@ -294,5 +295,5 @@ func (l *Log) Tidy() {
 	for ; first > 0 && bytes+len(l.changes[first-1].Encoded()) <= SmallPlan; first-- {
 		bytes += len(l.changes[first-1].Encoded())
 	}
-	l.whole, l.changes = nil, slices.Delete(l.changes, 0, first)
+	l.whole, l.ordering.proposed, l.changes = nil, nil, slices.Delete(l.changes, 0, first)
 }

@@ -27,6 +27,7 @@ type keeper struct {
 	frames  []disk.Frame
 	unsaved int
 	notes   int
+	now     unit.Mono
 }
 
 func (k *keeper) Write(_ disk.LogID, f disk.Frame) {
@@ -53,7 +54,7 @@ func (k *keeper) restart(t *testing.T) *keeper {
 	if k.Log, err = planlog.Open(k.folder, disk.Contents{Frames: k.frames}, plan.SupportedFeatures); err != nil {
 		t.Fatal(err)
 	}
-	k.Start(planlog.Config{Self: k.self, Env: k, Now: func() unit.Mono { return 0 }, Hosts: func() bool { return false }}, false)
+	k.Start(planlog.Config{Self: k.self, Env: k, Now: func() unit.Mono { return k.now }, Hosts: func() bool { return false }}, false)
 	k.sync()
 	return k
 }
@@ -68,6 +69,7 @@ func (k *keeper) originate(next *plan.Plan) *wire.NewPlan {
 	if err != nil {
 		return nil
 	}
+	k.Expect(p)
 	return k.Obey(p.Order)
 }
 

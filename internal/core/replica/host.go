@@ -131,6 +131,7 @@ type Host struct {
 
 	takeovers       []time.Duration // By steward.
 	longestTakeover time.Duration
+	orderTime       time.Duration
 	strainedUntil   unit.Mono
 	backlogAt       unit.Mono // The node last had more work than fits into a step then.
 
@@ -191,7 +192,7 @@ func (h *Host) SetPlan(p *plan.Plan) {
 func (h *Host) follow(p *plan.Plan) {
 	h.plan, h.plannedAt, h.hosts, h.takeovers = p, h.now, p.Hosts(), takeovers(p)
 	h.size, h.spreads = max(p.SizeAmong(h.hosts), 1), p.CanSpread(h.hosts)
-	h.longestTakeover = slices.Max(append(h.takeovers, 0))
+	h.longestTakeover, h.orderTime = slices.Max(append(h.takeovers, 0)), orderTime(p)
 }
 
 // SetFitness says how suitable this node is to lead.

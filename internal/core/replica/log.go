@@ -54,6 +54,17 @@ func (l *entryLog) append(entries []*pb.Entry) {
 	l.entries = append(l.entries, entries...)
 }
 
+// keeping returns the index after which the entries up to last are as many as both bounds allow.
+func (l *entryLog) keeping(last, most uint64, bytes int) uint64 {
+	index := last
+	for ; index > l.base.Index && last-index < most; index-- {
+		if bytes -= len(l.after(index - 1)[0].GetData()); bytes < 0 {
+			break
+		}
+	}
+	return index
+}
+
 // forget drops the entries up to an index.
 func (l *entryLog) forget(index uint64) {
 	if base, ok := l.id(index); ok {

@@ -17,6 +17,10 @@ import (
 //  3. A member that has left one wins the lead back later each time.
 //  4. The longer a takeover may last, the longer followers wait for a heartbeat, and far longer while the leader says that it is strained.
 //  5. A strained leader waits as long for their answers, and a strained member is not handed the lead for its seat.
+//
+// Nor is a change of a large plan, which the Arbiter commits whole. Its members copy it in one step, and their other messages queue behind it:
+//  6. Followers wait at least as long as that takes, within the same bound.
+//  7. The sync of a large frame counts as a backlog.
 
 const (
 	// No commit is quicker than the leader's own sync. A disk is slow beside another if it takes
@@ -27,9 +31,12 @@ const (
 	stuckSync = 50 * time.Millisecond
 
 	takeoverPerShare = 25 * time.Microsecond  // A takeover needs this much of a core for each edge on each link.
+	orderPerItem     = time.Microsecond       // Ordering a plan delays a heartbeat this much for each path and link in it.
 	mostForbearance  = 450 * time.Millisecond // Refills must resume within a second of a leader's vanishing.
 	longestStrain    = 5 * time.Second        // Unless it vanishes in the middle of a large takeover.
 	longestRemorse   = 5 * time.Minute
+
+	largeFrame = 4 << 20 // A good disk takes over stuckSync for a few times this.
 )
 
 // takeovers estimates how long each of a plan's stewards keeps a new leader busy.
@@ -43,12 +50,22 @@ func takeovers(p *plan.Plan) []time.Duration {
 	return all
 }
 
-// forbearance is how much later than usual a live member's message may be. Its node may be taking over any steward.
-func (h *Host) forbearance(strained bool) time.Duration {
-	if strained { // It may have only a small part of a core.
-		return min(3*h.longestTakeover, longestStrain)
+// orderTime estimates how long a change of a plan holds up the heartbeats of the Arbiter's members.
+func orderTime(p *plan.Plan) time.Duration {
+	items := len(p.Links)
+	for i := range p.Nodes {
+		items += len(p.Nodes[i].Paths)
 	}
-	return min(h.longestTakeover/2, mostForbearance)
+	return time.Duration(items) * orderPerItem
+}
+
+// forbearance is how much later than usual a live member's message may be. Its node may be taking over any steward, or ordering a plan.
+func (h *Host) forbearance(strained bool) time.Duration {
+	usual := min(max(h.longestTakeover/2, h.orderTime), mostForbearance)
+	if strained { // It may have only a small part of a core.
+		return max(usual, min(3*h.longestTakeover, longestStrain))
+	}
+	return usual
 }
 
 // strained reports whether this node has lately had a backlog, or has just been given the cause of one.

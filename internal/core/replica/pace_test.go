@@ -77,3 +77,48 @@ func TestALargeStewardWaitsOutALongStepButReplacesAVanishedLeaderWithinASecond(t
 	c.run(5 * ms)
 	c.awaitCommit(700 * ms)
 }
+
+func (n *testNode) proposeBytes(size int) {
+	n.c.padding = size
+	n.handle(n.propose)
+	n.c.padding = 0
+}
+
+func TestOrderingALargePlanStartsNoElection(t *testing.T) {
+	c := seated(t, 1)
+	c.changePlan(func(p *plan.Plan) { p.Nodes[6].Paths = make([]plan.Path, 500_000) })
+	c.run(2 * minTenure)
+	clear(c.leaders)
+	first := c.leader()
+
+	first.paused = true // It copies the plan,
+	c.run(400 * ms)
+	first.resume()
+	c.run(time.Second)
+	c.wantLeaders(0)
+
+	first.stalledUntil = c.now.Add(300 * ms) // and saves it.
+	first.proposeBytes(largeFrame)
+	c.run(time.Second)
+	c.wantLeaders(0)
+
+	first.crash()
+	c.run(5 * ms)
+	c.awaitCommit(700 * ms)
+}
+
+func TestACompactionKeepsFewWholePlans(t *testing.T) {
+	c := seated(t, 1)
+	first := c.leader()
+	for range 12 {
+		first.proposeBytes(keptBytes / 4)
+		c.run(100 * ms)
+	}
+	kept := 0
+	for _, e := range first.group().store.log.entries {
+		kept += len(e.GetData())
+	}
+	if kept > 2*keptBytes {
+		t.Fatalf("the log keeps %d MiB", kept>>20)
+	}
+}

@@ -216,6 +216,9 @@ func (s *slot) write(f *Record) {
 	s.putBackTo = 0
 	s.written++
 	whole, data := f.Snapshot != nil, codec.Marshal(f)
+	if len(data) >= largeFrame {
+		s.host.NoteBacklog()
+	}
 	s.host.Env.Write(logOf(s.steward), disk.Frame{Base: whole, Trim: whole, Data: data})
 }
 

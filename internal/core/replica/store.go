@@ -9,10 +9,11 @@ import (
 )
 
 const (
-	compactAfter  = 1 << 20 // A log is compacted after so many bytes of entries,
-	compactFactor = 4       // or after this many times its last snapshot if that is more.
-	keptEntries   = 256     // So many stay in memory after that, for followers that are a little behind.
-	maxHeld       = 4096    // So many messages may wait for the disk.
+	compactAfter  = 1 << 20  // A log is compacted after so many bytes of entries,
+	compactFactor = 4        // or after this many times its last snapshot if that is more.
+	keptEntries   = 256      // So many stay in memory after that, for followers that are a little behind,
+	keptBytes     = 32 << 20 // unless they are larger than this, as whole plans are.
+	maxHeld       = 4096     // So many messages may wait for the disk.
 )
 
 // store is all that a replica must remember, and the messages that wait until it is saved.
@@ -145,7 +146,7 @@ func (s *store) write(applied uint64, snapshot func() *wire.RaftSnapshot) {
 	if s.needsSnapshot || s.grown > max(compactAfter, compactFactor*s.size) {
 		f.Snapshot, f.After = snapshot(), applied
 		s.needsSnapshot, s.needsRecovery, s.grown, s.size = false, true, 0, len(f.Snapshot.State)
-		s.log.forget(applied - min(applied, keptEntries))
+		s.log.forget(s.log.keeping(applied, keptEntries, keptBytes))
 	}
 	if s.needsRecovery {
 		f.Recovery = new(s.recovery)

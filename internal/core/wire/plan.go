@@ -115,6 +115,9 @@ func DecodePlan(b []byte) (*NewPlan, error) {
 	return m, nil
 }
 
+// BeginsPlan reports whether some bytes are the start of an encoded NewPlan.
+func BeginsPlan(b []byte) bool { return len(b) > 0 && kind(b[0]) == (*NewPlan)(nil).kind() }
+
 func decodePeersPlan(b []byte) (Message, error) {
 	m, err := DecodePlan(b)
 	if err != nil {
