@@ -7,15 +7,11 @@ import (
 	"log"
 	"os"
 	"slices"
-	"strings"
 
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/host/nodedir"
 )
-
-// coreCircuit begins the names of the links to which an outage may move the edge's paths.
-const coreCircuit = "K"
 
 type sample struct {
 	APIs     map[string]string `json:"apis"`     // By node.
@@ -39,27 +35,18 @@ func main() {
 
 func choose(p *plan.Plan, edge unit.NodeID) sample {
 	home, _ := p.Home(edge)
-	own := map[unit.StewardID]bool{home: true}
-	for _, path := range p.Nodes[edge].Paths {
-		for _, link := range path.Links {
-			own[p.Links[link].Steward] = true
+	orderers := p.Stewards[plan.Arbiter].Seats
+	running := slices.Concat([]unit.NodeID{edge}, p.Stewards[home].Seats)
+	for _, steward := range p.Stewards {
+		if slices.Contains(orderers, steward.Seats[0]) {
+			running = append(running, steward.Seats...)
 		}
 	}
-	deals := len(own)
-	for _, l := range p.Links {
-		if strings.HasPrefix(l.Name, coreCircuit) {
-			own[l.Steward] = true
-		}
-	}
-	running := slices.Concat([]unit.NodeID{edge}, p.Nodes[edge].Peers, p.Stewards[plan.Arbiter].Seats)
-	for id := range own {
-		running = append(running, p.Stewards[id].Seats...)
-	}
-	s := sample{APIs: map[string]string{}, Size: fmt.Sprintf("%d links and %d stewards; the edge deals with %d", len(p.Links), len(p.Stewards), deals)}
+	s := sample{APIs: map[string]string{}, Size: fmt.Sprintf("%d links and %d stewards", len(p.Links), len(p.Stewards))}
 	for _, id := range running {
 		s.APIs[p.Nodes[id].Name] = p.Nodes[id].APIAddr
 	}
-	for _, id := range p.Stewards[plan.Arbiter].Seats {
+	for _, id := range orderers {
 		s.Orderers = append(s.Orderers, p.Nodes[id].Name)
 	}
 	for _, steward := range p.Stewards {

@@ -3,9 +3,9 @@
 
     unshare -rn benchmarks/sample/sample.py ./headroom --edges 10000
 
-The sample is one edge, its peers, and every member of its stewards and of the steward that orders changes.
-Those dial thousands of nodes that do not run, so it needs a network namespace of its own. Elections are
-counted only for the stewards whose members all run. One caller reserves at the edge every 5 ms throughout.
+The sample is the five machines that order changes, every member of the stewards that they lead, and one edge with its home.
+Those dial thousands of nodes that do not run, so it needs a network namespace of its own. Elections are counted
+only for the stewards whose members all run. One caller asks the edge every 5 ms, and is rejected for lack of its other stewards.
 """
 import argparse, http.client, itertools, json, math, os, pathlib, re, subprocess, sys, tempfile, threading, time, urllib.request
 from typing import NamedTuple
@@ -92,19 +92,19 @@ def memory(process: subprocess.Popen, field: str) -> int:
     return int(re.search(rf"{field}:\s*(\d+)", pathlib.Path(f"/proc/{process.pid}/status").read_text())[1]) >> 10
 
 
-def call(api: str, answers: list[tuple[float, bool]], over: threading.Event) -> None:
-    """Notes how long each Reserve took, and whether it was admitted."""
+def call(api: str, answers: list[float], over: threading.Event) -> None:
+    """Notes how long each Reserve took."""
     edge = http.client.HTTPConnection(api, timeout=10)
     for n in itertools.takewhile(lambda _: not over.wait(0.005), itertools.count()):
         began = time.monotonic()
         body = json.dumps({"id": str(n), "path": f"service-{n % args.services}", "kbps": 2000, "ttl": "20s"})
         try:
             edge.request("POST", "/headroom.v1.AdmissionService/Reserve", body, {"Content-Type": "application/json"})
-            admitted = b'"admitted"' in edge.getresponse().read()
+            edge.getresponse().read()
         except OSError:
             edge.close()
-            admitted = False
-        answers.append((time.monotonic() - began, admitted))
+            continue
+        answers.append(time.monotonic() - began)
 
 
 def run(work: pathlib.Path, marks: str, logs: pathlib.Path) -> None:
@@ -131,7 +131,7 @@ def run(work: pathlib.Path, marks: str, logs: pathlib.Path) -> None:
         after, calls = [metrics(sample.apis[n]) for n in watched], answers[answered:]
         turns, peaks = list(map(longest_turn, before, after)), [memory(running[n], "VmHWM") for n in watched]
         print(f"{title}: {took}; {sum(elections()) - elected} elections; orderers {max(turns[1:]):g} ms, {max(peaks[1:])} MiB; "
-              f"e0 {turns[0]:g} ms, {peaks[0]} MiB, slowest {1000 * max(calls)[0]:.0f} ms, {sum(not ok for _, ok in calls)} refused", flush=True)
+              f"e0 {turns[0]:g} ms, {peaks[0]} MiB, slowest {1000 * max(calls):.0f} ms", flush=True)
 
     try:
         for node in sorted(sample.apis, reverse=True):
@@ -140,12 +140,12 @@ def run(work: pathlib.Path, marks: str, logs: pathlib.Path) -> None:
                 running[node] = subprocess.Popen([args.binary, "edge", "--dir", cluster / "nodes" / node], env=env, stderr=log)
         threading.Thread(target=call, args=(sample.apis["e0"], answers, over)).start()
         began = time.monotonic()
-        while len(answers) < 200 or not all(ok for _, ok in answers[-200:]):
+        while len(answers) < 200:
             if time.monotonic() - began > 120:
-                sys.exit("the edge does not admit")
+                sys.exit("the edge does not answer")
             time.sleep(0.2)
-        time.sleep(2 * args.settle)
-        print(f"e0 began with {memory(running['e0'], 'VmHWM')} MiB at most, and has {metrics(sample.apis['e0'])['headroom_peer_connections']:.0f} connections")
+        time.sleep(10)  # The first seats take the lead.
+        print(f"e0 began with {memory(running['e0'], 'VmHWM')} MiB at most")
         watch("calm")
         watch("status", "status")
         watch("token", "token", "add", "t", "--role", "read")
@@ -155,6 +155,7 @@ def run(work: pathlib.Path, marks: str, logs: pathlib.Path) -> None:
         watch("core out", "outage", "add", "K0")
         watch("core back", "outage", "end", "K0")
         watch("calm")
+        print(f"e0 ends with {memory(running['e0'], 'VmRSS')} MiB")
     finally:
         over.set()
         for process in running.values():
