@@ -98,6 +98,9 @@ func (t *trial) heal() {
 		t.awaitOrder()
 	}
 	t.ServeRetries(retryPatience, t.DrawCallers(2+t.rand.IntN(5)))
+	if t.settles && t.longTerms() {
+		t.releaseProtected()
+	}
 	t.FillEveryLink(patience)
 	t.await(patience, "every answer", func() string {
 		if id, r, owed := t.Check.Unanswered(); owed {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"headroom/internal/config/placement"
+	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -86,5 +87,23 @@ func (t *trial) cutUnheard() {
 		})
 		t.Run(time.Second)
 		return
+	}
+}
+
+// releaseProtected ends the reservations that may have moved with a cut. The checker counts such a one only on the links that
+// its two routes share, so no link can be shown to be full until it has ended. With ordinary terms it expires in time.
+func (t *trial) releaseProtected() {
+	for _, edge := range t.Active() {
+		m, paths := t.Serving(edge), t.Plan().Nodes[edge].Paths
+		listed := t.answerTo(m, request{Op: call.List, Limit: call.MaxPageSize})
+		if listed.Outcome != call.OK {
+			t.Check.Fail(check.Stuck, "%v lists nothing: %+v", m, *listed)
+			return
+		}
+		for _, r := range listed.Page.Reservations {
+			if i, named := plan.FindPath(paths, r.Path); named && len(paths[i].Protect) > 0 {
+				t.answerTo(m, request{Op: call.Release, ID: r.ID})
+			}
+		}
 	}
 }
