@@ -282,8 +282,9 @@ func (d *Disk) Wipe() { *d = Disk{machine: d.machine} }
 
 // Image is the synced contents of a disk at one instant.
 type Image struct {
-	logs   []log
-	origin disk.Origin
+	logs    []log
+	origin  disk.Origin
+	putBack bool // That word is a file in the folder.
 }
 
 // Founder reports whether the folder had never been started. A copy of such a folder is how
@@ -292,7 +293,7 @@ func (im *Image) Founder() bool { return im.origin == disk.Founder }
 
 // Image copies the disk.
 func (d *Disk) Image() *Image {
-	im := &Image{origin: d.origin}
+	im := &Image{origin: d.origin, putBack: d.PutBack}
 	for _, l := range d.logs {
 		im.logs = append(im.logs, log{id: l.id, saved: slices.Clip(l.saved), damaged: l.damaged})
 	}
@@ -302,7 +303,7 @@ func (d *Disk) Image() *Image {
 // RollBack puts an image in place block by block, as reverting or cloning a virtual machine does,
 // so that the folder's identity is unchanged. The machine must be down.
 func (d *Disk) RollBack(im *Image) {
-	*d = Disk{machine: d.machine, origin: im.origin}
+	*d = Disk{machine: d.machine, origin: im.origin, PutBack: im.putBack}
 	for _, l := range im.logs {
 		d.logs = append(d.logs, &l)
 	}

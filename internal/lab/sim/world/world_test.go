@@ -165,6 +165,20 @@ func TestOldDisks(t *testing.T) {
 	}
 }
 
+func TestAnImageHasTheDeclarationThatItsDiskHad(t *testing.T) {
+	d := newWorld(t, 1).Machines[0].Disk
+	before := d.Image()
+	d.PutBack = true
+	after := d.Image()
+	for _, bring := range []func(*world.Image){d.RollBack, d.Restore, d.Overwrite} {
+		for im, want := range map[*world.Image]bool{before: false, after: true} {
+			if bring(im); (d.Binding().Origin == disk.PutBack) != want {
+				t.Errorf("an image that has the declaration (%v) gives %+v", want, d.Binding())
+			}
+		}
+	}
+}
+
 func TestTheNetworkMisbehavesOnlyWhenTold(t *testing.T) {
 	const count = 1000
 	w := newWorld(t, 2)
