@@ -772,7 +772,9 @@ A story is listed once, under the subject of its title.
 
 - [A reservation that an incomplete listing left out was taken for ended](left-out-while-overdue.md)
 - [A fork could keep a port that a test had closed](a-fork-could-keep-a-tests-port.md)
+- [A full link was called leaked](a-full-link-was-called-leaked.md)
 - [A rare fault missed the first seeds](a-rare-fault-missed-the-first-seeds.md)
+- [A simulated snapshot dropped an operator's declaration](a-simulated-snapshot-dropped-a-declaration.md)
 - [A test forgot the Rx greeting's spread](a-test-forgot-the-rx-greetings-spread.md)
 - [A test read a frame's length as text](a-test-read-a-length-as-text.md)
 - [A test resumed a cluster while others were choosing ports](a-test-resumed-a-cluster-beside-others.md)
