@@ -8,13 +8,15 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} does not answer, so its clients cannot reserve unless it is half of a pair."
+          runbook: docs/operating/incidents/dead-edge.md
+          summary: "{{ $labels.instance }} does not answer. If it is an edge with no standby, its callers cannot reserve."
 
       - alert: HeadroomEdgeNotReady
         expr: headroom_ready == 0
         for: 2m
         labels: {severity: critical}
         annotations:
+          runbook: docs/operating/monitoring.md
           summary: "{{ $labels.instance }} has not checked in with all of its stewards."
 
       - alert: HeadroomEdgeWaitsForHome
@@ -22,6 +24,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
+          runbook: docs/operating/incidents/no-leader.md
           summary: "{{ $labels.instance }} admits nothing until it reaches a majority of its home steward. Power up or reconnect the members."
 
       - alert: HeadroomEdgeWaitsForBackup
@@ -29,19 +32,22 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} admits nothing until a dark backup answers. Power that up, or run 'headroom attest'."
+          runbook: docs/operating/incidents/waiting-for-a-backup.md
+          summary: "{{ $labels.instance }} admits nothing until one of its backups answers. Start the backup that 'headroom status' names."
 
       - alert: HeadroomEdgeFencedIn
         expr: headroom_admits_nothing{cause="fence"} == 1
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} admits nothing new while its old quota is fenced. Run 'headroom fence end'."
+          runbook: docs/operating/incidents/fenced-edge.md
+          summary: "{{ $labels.instance }} admits nothing new while its old quota is fenced. Check its traffic, and then run 'headroom fence end'."
 
       - alert: HeadroomDiskStalled
         expr: headroom_disk_stalled == 1
         for: 30s
         labels: {severity: critical}
         annotations:
+          runbook: docs/operating/incidents/full-disk.md
           summary: "{{ $labels.instance }} admits nothing new: its disk is not saving, or its log has filled the disk."
 
       - alert: HeadroomLogFull
@@ -49,6 +55,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
+          runbook: docs/operating/incidents/full-disk.md
           summary: "{{ $labels.instance }} admits nothing new: its log has reached copy_size. Raise that."
 
       - alert: HeadroomMemoryFull
@@ -56,6 +63,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
+          runbook: docs/operating/monitoring.md
           summary: "{{ $labels.instance }} admits nothing new: its memory is full. Give it more."
 
       - alert: HeadroomEdgeHasNoPath
@@ -63,6 +71,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
+          runbook: docs/operating/monitoring.md
           summary: "{{ $labels.instance }} admits nothing new: it has no path, or each crosses a link that is down."
 
       - alert: HeadroomClockSuspect
@@ -70,6 +79,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
+          runbook: docs/operating/monitoring.md
           summary: "No peer agrees with the clock of {{ $labels.instance }}, so it admits nothing."
 
       - alert: HeadroomEdgeCutOff
@@ -77,26 +87,30 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot reach steward {{ $labels.steward }}, and admits only from its slack."
+          runbook: docs/operating/monitoring.md
+          summary: "{{ $labels.instance }} cannot reach steward {{ $labels.steward }}, and admits only from the quota that it already holds."
 
       - alert: HeadroomLeaseRunOut
         expr: headroom_account_lease_seconds < 0
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} can no longer grant max_ttl on the links of steward {{ $labels.steward }}."
+          runbook: docs/operating/monitoring.md
+          summary: "{{ $labels.instance }} has been cut off for longer than its lease, so it grants ever shorter ttls on the links of steward {{ $labels.steward }}."
 
       - alert: HeadroomEdgeFenced
         expr: max without (steward) (headroom_account_fenced) == 1
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} could not prove that its disk is current, so its old quota is fenced."
+          runbook: docs/operating/incidents/fenced-edge.md
+          summary: "{{ $labels.instance }} may have forgotten reservations in a restart, so its old quota is fenced, and nobody can use it."
 
       - alert: HeadroomEdgeUnpaired
         expr: min by (job, pair) (headroom_paired) == 0
         for: 1m
         labels: {severity: warning}
         annotations:
+          runbook: docs/operating/incidents/lost-standby.md
           summary: "{{ $labels.pair }} is not paired with its standby, so it would stop with the machine that leads it."
 
       - alert: HeadroomNoBootMark
@@ -104,13 +118,15 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} keeps no boot mark, so a crash would count as a power loss."
+          runbook: docs/operating/monitoring.md
+          summary: "{{ $labels.instance }} has no place in memory for its boot mark, so a crash would count as a power loss."
 
       - alert: HeadroomStranded
         expr: headroom_reservations_stranded > 0
         for: 1m
         labels: {severity: warning}
         annotations:
+          runbook: docs/operating/incidents/fibre-cut.md
           summary: >-
             {{ $labels.instance }} has {{ $value }} stranded reservations
             {{- with printf "1000 * headroom_stranded_kbps{instance=%q}" $labels.instance | query }} of {{ . | first | value | humanize }}bps{{ end }},
@@ -120,12 +136,14 @@ groups:
         expr: increase(headroom_first_class_refusals_total[5m]) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has refused a call of the first class. 'headroom rejections' says why."
+          runbook: docs/operating/monitoring.md
+          summary: "{{ $labels.instance }} has refused a request of the most important class. 'headroom rejections' says why."
 
       - alert: HeadroomSessionsLapsed
         expr: increase(headroom_reservations_lapsed_total[5m]) > 0
         labels: {severity: warning}
         annotations:
+          runbook: docs/operating/monitoring.md
           summary: "Sessions at {{ $labels.instance }} have ended because their renewal was refused. 'headroom rejections' says why."
 
       - alert: HeadroomNoBackup
@@ -133,6 +151,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
+          runbook: docs/operating/monitoring.md
           summary: "No backup has the log of {{ $labels.instance }}."
 
       - alert: HeadroomBackupBehind
@@ -140,6 +159,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
+          runbook: docs/operating/monitoring.md
           summary: "A backup of {{ $labels.instance }} is not caught up."
 
       - alert: HeadroomOverloaded
@@ -148,7 +168,8 @@ groups:
         for: 4m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is shedding requests."
+          runbook: docs/operating/monitoring.md
+          summary: "{{ $labels.instance }} is overloaded, and is turning requests away."
 
       - alert: HeadroomSlowAnswers
         expr: >
@@ -158,12 +179,14 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
+          runbook: docs/operating/monitoring.md
           summary: "More than 1% of the answers of {{ $labels.instance }} take over 5 ms."
 
       - alert: HeadroomCertificateExpiring
         expr: headroom_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}
         annotations:
+          runbook: docs/operating/monitoring.md
           summary: "The certificate of {{ $labels.instance }} or its CA expires within 14 days."
 
   - name: headroom-cluster
@@ -176,7 +199,8 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Steward {{ $labels.steward }} has no leader, so no quota moves on its links."
+          runbook: docs/operating/incidents/no-leader.md
+          summary: "Steward {{ $labels.steward }} has no leader, so edges get no new quota on its links."
 
       - alert: HeadroomQuotaLagging
         expr: >
@@ -185,7 +209,8 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "More than 0.1% of reserves are rejected while quota is on its way."
+          runbook: docs/operating/monitoring.md
+          summary: "More than 0.1% of reserves are rejected although there is room, because quota reaches their edges too late."
 
       - alert: HeadroomLinkFull
         expr: >
@@ -194,6 +219,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
+          runbook: docs/operating/monitoring.md
           summary: "Link {{ $labels.link }} is at least 95% reserved."
 
       - alert: HeadroomClassFull
@@ -203,6 +229,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
+          runbook: docs/operating/monitoring.md
           summary: "Class {{ $labels.class }} is at its limit on link {{ $labels.link }}."
 
       - alert: HeadroomLinkOverfull
@@ -210,6 +237,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
+          runbook: docs/operating/monitoring.md
           summary: "Link {{ $labels.link }} holds more than its lowered capacity, until enough of its reservations end."
 
       - alert: HeadroomLinkFrozen
@@ -219,12 +247,14 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "More than 1% of link {{ $labels.link }} is held by silent edges or fenced."
+          runbook: docs/operating/incidents/README.md
+          summary: "More than 1% of link {{ $labels.link }} is frozen, because an edge does not answer or is fenced."
 
       - alert: HeadroomLinkDown
         expr: max by (job, link) (headroom_link_down) == 1
         labels: {severity: warning}
         annotations:
+          runbook: docs/operating/incidents/fibre-cut.md
           summary: "Link {{ $labels.link }} has been declared cut, and admits nothing."
 
       - alert: HeadroomTopologyNotSpreading
@@ -232,6 +262,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
+          runbook: docs/operating/monitoring.md
           summary: "Some edges still follow an old version of the topology."
 
   # These are for grafana.json. Most have a sample only for a minute in which something happened, so a week of a large fleet is quick to read.

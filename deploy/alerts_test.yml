@@ -12,7 +12,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: a, severity: critical}
-            exp_annotations: {summary: "a does not answer, so its clients cannot reserve unless it is half of a pair."}
+            exp_annotations: {runbook: docs/operating/incidents/dead-edge.md, summary: "a does not answer. If it is an edge with no standby, its callers cannot reserve."}
 
   - name: "HeadroomEdgeNotReady: b has only just restarted"
     interval: 1m
@@ -24,7 +24,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: a, severity: critical}
-            exp_annotations: {summary: "a has not checked in with all of its stewards."}
+            exp_annotations: {runbook: docs/operating/monitoring.md, summary: "a has not checked in with all of its stewards."}
 
   - name: "HeadroomDiskStalled"
     interval: 1m
@@ -36,7 +36,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: a, severity: critical}
-            exp_annotations: {summary: "a admits nothing new: its disk is not saving, or its log has filled the disk."}
+            exp_annotations: {runbook: docs/operating/incidents/full-disk.md, summary: "a admits nothing new: its disk is not saving, or its log has filled the disk."}
 
   - name: "HeadroomLogFull"
     interval: 1m
@@ -48,7 +48,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: a, severity: critical}
-            exp_annotations: {summary: "a admits nothing new: its log has reached copy_size. Raise that."}
+            exp_annotations: {runbook: docs/operating/incidents/full-disk.md, summary: "a admits nothing new: its log has reached copy_size. Raise that."}
 
   - name: "HeadroomClockSuspect"
     interval: 1m
@@ -61,7 +61,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: a, severity: critical}
-            exp_annotations: {summary: "No peer agrees with the clock of a, so it admits nothing."}
+            exp_annotations: {runbook: docs/operating/monitoring.md, summary: "No peer agrees with the clock of a, so it admits nothing."}
 
   - name: "HeadroomEdgeCutOff"
     interval: 1m
@@ -73,7 +73,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: a, steward: north, severity: warning}
-            exp_annotations: {summary: "a cannot reach steward north, and admits only from its slack."}
+            exp_annotations: {runbook: docs/operating/monitoring.md, summary: "a cannot reach steward north, and admits only from the quota that it already holds."}
 
   - name: "HeadroomLeaseRunOut"
     interval: 1m
@@ -85,7 +85,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: a, steward: north, severity: critical}
-            exp_annotations: {summary: "a can no longer grant max_ttl on the links of steward north."}
+            exp_annotations: {runbook: docs/operating/monitoring.md, summary: "a has been cut off for longer than its lease, so it grants ever shorter ttls on the links of steward north."}
 
   - name: "HeadroomEdgeFenced: one alert for all of its stewards"
     interval: 1m
@@ -98,7 +98,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: a, severity: critical}
-            exp_annotations: {summary: "a could not prove that its disk is current, so its old quota is fenced."}
+            exp_annotations: {runbook: docs/operating/incidents/fenced-edge.md, summary: "a may have forgotten reservations in a restart, so its old quota is fenced, and nobody can use it."}
 
   - name: "HeadroomNoBootMark and HeadroomStranded"
     interval: 1m
@@ -113,12 +113,12 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: a, severity: warning}
-            exp_annotations: {summary: "a keeps no boot mark, so a crash would count as a power loss."}
+            exp_annotations: {runbook: docs/operating/monitoring.md, summary: "a has no place in memory for its boot mark, so a crash would count as a power loss."}
       - alertname: HeadroomStranded
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: b, severity: warning}
-            exp_annotations: {summary: "b has 7 stranded reservations of 5Gbps, on a link that is down or off their path. 'headroom list --stranded' names them."}
+            exp_annotations: {runbook: docs/operating/incidents/fibre-cut.md, summary: "b has 7 stranded reservations of 5Gbps, on a link that is down or off their path. 'headroom list --stranded' names them."}
 
   - name: "HeadroomEdgeHasNoPath: c only waits for a backup"
     interval: 1m
@@ -132,9 +132,9 @@ tests:
         eval_time: 2m
         exp_alerts:
           - exp_labels: {job: headroom, instance: a, cause: paths, severity: critical}
-            exp_annotations: {summary: "a admits nothing new: it has no path, or each crosses a link that is down."}
+            exp_annotations: {runbook: docs/operating/monitoring.md, summary: "a admits nothing new: it has no path, or each crosses a link that is down."}
           - exp_labels: {job: headroom, instance: b, cause: links, severity: critical}
-            exp_annotations: {summary: "b admits nothing new: it has no path, or each crosses a link that is down."}
+            exp_annotations: {runbook: docs/operating/monitoring.md, summary: "b admits nothing new: it has no path, or each crosses a link that is down."}
 
   - name: "HeadroomNoBackup: b is alone, and needs none"
     interval: 1m
@@ -148,7 +148,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: a, severity: warning}
-            exp_annotations: {summary: "No backup has the log of a."}
+            exp_annotations: {runbook: docs/operating/monitoring.md, summary: "No backup has the log of a."}
 
   - name: "HeadroomBackupBehind: both of b's are caught up"
     interval: 1m
@@ -162,7 +162,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: a, severity: warning}
-            exp_annotations: {summary: "A backup of a is not caught up."}
+            exp_annotations: {runbook: docs/operating/monitoring.md, summary: "A backup of a is not caught up."}
 
   - name: "Each cause of admitting nothing has its own alert: d waited only for a moment"
     interval: 1m
@@ -177,22 +177,22 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: e, severity: critical, cause: memory}
-            exp_annotations: {summary: "e admits nothing new: its memory is full. Give it more."}
+            exp_annotations: {runbook: docs/operating/monitoring.md, summary: "e admits nothing new: its memory is full. Give it more."}
       - alertname: HeadroomEdgeWaitsForHome
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: a, severity: critical, cause: home}
-            exp_annotations: {summary: "a admits nothing until it reaches a majority of its home steward. Power up or reconnect the members."}
+            exp_annotations: {runbook: docs/operating/incidents/no-leader.md, summary: "a admits nothing until it reaches a majority of its home steward. Power up or reconnect the members."}
       - alertname: HeadroomEdgeWaitsForBackup
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: b, severity: critical, cause: backups}
-            exp_annotations: {summary: "b admits nothing until a dark backup answers. Power that up, or run 'headroom attest'."}
+            exp_annotations: {runbook: docs/operating/incidents/waiting-for-a-backup.md, summary: "b admits nothing until one of its backups answers. Start the backup that 'headroom status' names."}
       - alertname: HeadroomEdgeFencedIn
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: c, severity: critical, cause: fence}
-            exp_annotations: {summary: "c admits nothing new while its old quota is fenced. Run 'headroom fence end'."}
+            exp_annotations: {runbook: docs/operating/incidents/fenced-edge.md, summary: "c admits nothing new while its old quota is fenced. Check its traffic, and then run 'headroom fence end'."}
 
   - name: "HeadroomOverloaded: b was overloaded once"
     interval: 1m
@@ -204,7 +204,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: a, severity: warning, outcome: overloaded}
-            exp_annotations: {summary: "a is shedding requests."}
+            exp_annotations: {runbook: docs/operating/monitoring.md, summary: "a is overloaded, and is turning requests away."}
 
   - name: "HeadroomSlowAnswers: b is as slow, but nearly idle"
     interval: 1m
@@ -218,7 +218,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: a, severity: warning}
-            exp_annotations: {summary: "More than 1% of the answers of a take over 5 ms."}
+            exp_annotations: {runbook: docs/operating/monitoring.md, summary: "More than 1% of the answers of a take over 5 ms."}
 
   - name: "HeadroomCertificateExpiring"
     interval: 1m
@@ -230,7 +230,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: a, severity: warning}
-            exp_annotations: {summary: "The certificate of a or its CA expires within 14 days."}
+            exp_annotations: {runbook: docs/operating/monitoring.md, summary: "The certificate of a or its CA expires within 14 days."}
 
   - name: "HeadroomStewardLeaderless: no member leads"
     interval: 1m
@@ -243,7 +243,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, steward: north, severity: critical}
-            exp_annotations: {summary: "Steward north has no leader, so no quota moves on its links."}
+            exp_annotations: {runbook: docs/operating/incidents/no-leader.md, summary: "Steward north has no leader, so edges get no new quota on its links."}
 
   - name: "HeadroomStewardLeaderless: no member is left"
     interval: 1m
@@ -256,7 +256,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, steward: north, severity: critical}
-            exp_annotations: {summary: "Steward north has no leader, so no quota moves on its links."}
+            exp_annotations: {runbook: docs/operating/incidents/no-leader.md, summary: "Steward north has no leader, so edges get no new quota on its links."}
 
   - name: "HeadroomQuotaLagging"
     interval: 1m
@@ -269,7 +269,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, severity: warning}
-            exp_annotations: {summary: "More than 0.1% of reserves are rejected while quota is on its way."}
+            exp_annotations: {runbook: docs/operating/monitoring.md, summary: "More than 0.1% of reserves are rejected although there is room, because quota reaches their edges too late."}
 
   - name: "HeadroomQuotaLagging: callers that use Ensure count too"
     interval: 1m
@@ -295,7 +295,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, severity: warning}
-            exp_annotations: {summary: "More than 0.1% of reserves are rejected while quota is on its way."}
+            exp_annotations: {runbook: docs/operating/monitoring.md, summary: "More than 0.1% of reserves are rejected although there is room, because quota reaches their edges too late."}
 
   - name: "HeadroomQuotaLagging: a full link is no lag"
     interval: 1m
@@ -322,7 +322,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, link: core-1, severity: warning}
-            exp_annotations: {summary: "Link core-1 is at least 95% reserved."}
+            exp_annotations: {runbook: docs/operating/monitoring.md, summary: "Link core-1 is at least 95% reserved."}
 
   - name: "HeadroomLinkFrozen"
     interval: 1m
@@ -336,7 +336,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, link: core-1, severity: critical}
-            exp_annotations: {summary: "More than 1% of link core-1 is held by silent edges or fenced."}
+            exp_annotations: {runbook: docs/operating/incidents/README.md, summary: "More than 1% of link core-1 is frozen, because an edge does not answer or is fenced."}
 
   - name: "HeadroomLinkDown"
     interval: 1m
@@ -348,7 +348,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, link: core-1, severity: warning}
-            exp_annotations: {summary: "Link core-1 has been declared cut, and admits nothing."}
+            exp_annotations: {runbook: docs/operating/incidents/fibre-cut.md, summary: "Link core-1 has been declared cut, and admits nothing."}
 
   - name: "HeadroomTopologyNotSpreading"
     interval: 1m
@@ -360,7 +360,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, severity: warning}
-            exp_annotations: {summary: "Some edges still follow an old version of the topology."}
+            exp_annotations: {runbook: docs/operating/monitoring.md, summary: "Some edges still follow an old version of the topology."}
 
   - name: "HeadroomTopologyNotSpreading: b catches up"
     interval: 1m
@@ -386,7 +386,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, link: core-1, class: tv, severity: warning}
-            exp_annotations: {summary: "Class tv is at its limit on link core-1."}
+            exp_annotations: {runbook: docs/operating/monitoring.md, summary: "Class tv is at its limit on link core-1."}
 
   - name: "HeadroomFirstClassRefused: once is enough, b's was long ago, and c has only restarted"
     interval: 1m
@@ -399,7 +399,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: a, severity: critical}
-            exp_annotations: {summary: "a has refused a call of the first class. 'headroom rejections' says why."}
+            exp_annotations: {runbook: docs/operating/monitoring.md, summary: "a has refused a request of the most important class. 'headroom rejections' says why."}
       - alertname: HeadroomFirstClassRefused
         eval_time: 25m
         exp_alerts: []
@@ -415,7 +415,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: a, severity: warning}
-            exp_annotations: {summary: "Sessions at a have ended because their renewal was refused. 'headroom rejections' says why."}
+            exp_annotations: {runbook: docs/operating/monitoring.md, summary: "Sessions at a have ended because their renewal was refused. 'headroom rejections' says why."}
       - alertname: HeadroomSessionsLapsed
         eval_time: 25m
         exp_alerts: []
@@ -435,7 +435,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, link: thin, class: game, severity: warning}
-            exp_annotations: {summary: "Class game is at its limit on link thin."}
+            exp_annotations: {runbook: docs/operating/monitoring.md, summary: "Class game is at its limit on link thin."}
 
   - name: "HeadroomLinkOverfull"
     interval: 1m
@@ -447,7 +447,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, link: core-1, severity: warning}
-            exp_annotations: {summary: "Link core-1 holds more than its lowered capacity, until enough of its reservations end."}
+            exp_annotations: {runbook: docs/operating/monitoring.md, summary: "Link core-1 holds more than its lowered capacity, until enough of its reservations end."}
 
   - name: "HeadroomEdgeUnpaired, once for a pair, and not for a restart"
     interval: 1m
@@ -460,7 +460,7 @@ tests:
         eval_time: 5m
         exp_alerts:
           - exp_labels: {job: headroom, pair: edge-1, severity: warning}
-            exp_annotations: {summary: "edge-1 is not paired with its standby, so it would stop with the machine that leads it."}
+            exp_annotations: {runbook: docs/operating/incidents/lost-standby.md, summary: "edge-1 is not paired with its standby, so it would stop with the machine that leads it."}
 
   - name: "The planner's rules count each refusal once: in a new series, after a restart, and after a gap"
     interval: 1m

@@ -104,7 +104,7 @@ func runningPlan(cmd *cobra.Command, to *target) (*plan.Plan, error) {
 	defer a.close()
 	p, certain, err := a.newestPlan()
 	if err == nil && !certain {
-		cmd.PrintErrln("Note: the steward that orders changes has no leader, so this is the newest that the edges in reach have.")
+		cmd.PrintErrln("Note: the steward that orders changes has no leader, so this is the newest topology that the edges in reach have.")
 	}
 	return p, plainError(err)
 }

@@ -36,21 +36,26 @@ func newApplyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "apply FILE",
 		Short: "Change the running cluster's topology to that in a file",
-		Long: `Compare FILE with the running cluster's topology, and make the difference in one step.
-FILE may be an inventory. The cluster then keeps it, and routes it around the outages that it has.
-It is safe to interrupt and to repeat. If someone else's change comes first, nothing is done.
+		Long: `Compare FILE with the running cluster's topology, and make the difference in one step. FILE describes the
+whole network, so whatever it leaves out is removed. It may be - for standard input. It may also be an
+inventory, which the cluster then keeps, so that it can route around outages.
 
-It asks before it removes an edge, a link or a class, before it would end sessions or demote a class, and if
-the file looks cut short, seems to rename a link without 'was', or leaves out trust_disk for a trusted disk.
-Without a terminal it refuses such a change, unless it is given --yes. FILE may be - for standard input.
+The command is safe to interrupt and to repeat. If someone else's change comes first, it does nothing.
 
---dry-run also lists, from live use, the links that the change would overfill and what would be stranded.
+It asks first if the change removes something, would end sessions, or looks like a mistake, such as a link
+that is renamed without 'was'. Without a terminal it refuses such a change, unless you give --yes.
+--dry-run shows the difference, and which of the live reservations would no longer fit.
 
-No reservation is ever evicted. Those of a changed path move to its new links. A lowered or removed link drains as its reservations end,
-and the least important class is refused renewals until it fits. A removed
-edge admits nothing more and waits for 'headroom retire'. An added edge gets a folder in
-DIR/nodes to run from; 'headroom up' starts it by itself. Edges whose machines have moved are sought
-at the file's addresses too.`,
+No reservation is ever evicted:
+  - When a path changes, its reservations move to its new links.
+  - A link that is lowered or removed drains as its reservations end. Until it fits, the least important
+    class is refused renewals.
+  - A removed edge admits nothing more, and waits for 'headroom retire'.
+
+A new node gets a folder in DIR/nodes, for you to start. 'headroom up' starts it by itself. If machines
+have moved, the command also looks for them at the addresses in FILE.
+
+See docs/operating/changing-the-network.md.`,
 		Example: "  headroom apply network.yaml\n  headroom apply inventory.yaml --dry-run",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

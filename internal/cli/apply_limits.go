@@ -56,7 +56,7 @@ func (p *proposal) crampedRenewals(unheard []string) []string {
 		return nil
 	}
 	return []string{fmt.Sprintf("It lowers %s, where quota may be frozen or an edge did not answer. "+
-		"Frozen quota does not shrink with its link, so the sessions of an edge in doubt may find no room to renew, and end.", someOf(names))}
+		"Frozen quota does not shrink with its link, so the sessions of a fenced edge may find no room to renew, and end.", someOf(names))}
 }
 
 // blindLimits warns of the new limits that would stay charged with quota of any class, because no edge can say which it is.

@@ -21,19 +21,23 @@ func newAttestCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "attest TARGET",
 		Short: "Let nodes that have started go on without the ones that they wait for",
-		Long: `A node that cannot prove that its disk is current waits to hear from others. Powering up the dark machines
-is the safe way out, and this is the other.
+		Long: `After a reboot or a move, a node may be unable to prove that its disk is up to date. It then waits to
+hear from other nodes. The safe way out is to start those, and 'headroom status' names them. If you
+cannot, this command ends the wait. It affects only nodes that are waiting.
 
-A steward's member waits for more of the others than a majority. You attest that its disk is intact. That also
-finishes a planned move in a cluster of one or two, or of most of a steward's members at once.
+With a steward as TARGET, its waiting members go on. You attest that their disks have lost nothing, were
+not restored from a snapshot, and are not clones. If that is false, links can be overbooked.
 
-An edge waits for its backups' copies of its log. You give those up, with whatever only they have, and its old
-quota is fenced. That attests no disk. Only with --disk-intact does an edge go on with its own log, unfenced.
-For a copy of a trusted disk, that is refused until the original's lease is over, unless you give --never-again.
+With an edge as TARGET, it stops waiting for its backups. Whatever only they have is lost, and its old
+quota is fenced, so this cannot overbook a link. Add --disk-intact only if the edge's own disk has lost
+nothing. It then goes on with its own log, and no fence. For a copy of a trusted disk, that is refused
+until the original's lease is over, unless you give --never-again.
 
-TARGET is a steward, an edge, region:NAME or all. Only nodes that are waiting are affected. Without
---disk-intact, members are left waiting if TARGET is one edge, or if any of its edges waits for backups.
-For a name that both a node and a steward have, write edge:NAME or steward:NAME.`,
+TARGET may also be region:NAME or all. Use all after you have moved most of a steward's members at once.
+If both edges and members of such a target are waiting, name them one by one, or give --disk-intact.
+If a node and a steward have the same name, write edge:NAME or steward:NAME.
+
+The steps are in docs/operating/incidents/no-leader.md and docs/operating/incidents/waiting-for-a-backup.md.`,
 		Example: "  headroom attest north-s1\n  headroom attest edge-003",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -42,7 +46,7 @@ For a name that both a node and a steward have, write edge:NAME or steward:NAME.
 	}
 	cmd.ValidArgsFunction = complete(&to.dir, stewardNames)
 	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
-	cmd.Flags().BoolVar(&intact, "disk-intact", false, "attest each waiting node's disk, for its edge as well as its members")
+	cmd.Flags().BoolVar(&intact, "disk-intact", false, "attest that each waiting node's disk has lost nothing, so that its edge goes on with no fence")
 	cmd.Flags().BoolVar(&neverAgain, "never-again", false, "with --disk-intact, attest that the disks which these were copied from will never start again")
 	cmd.Flags().BoolVar(&yes, "yes", false, "attest without being asked")
 	return cmd
@@ -58,7 +62,7 @@ func (a *admin) endWaits(target string, intact, neverAgain, yes bool) error {
 		return err
 	}
 	if len(orders) == 0 {
-		a.say("No edge of the target %s is waiting for this word. To vouch for one edge's members, name their steward or give --disk-intact.\n"+
+		a.say("No edge of the target %s is waiting for this word, so nothing was changed. To vouch for one edge's members, name their steward or give --disk-intact.\n"+
 			"'headroom status' says what a steward without a leader needs.\n", target)
 		return nil
 	}
@@ -105,9 +109,9 @@ You attest that each of their disks:
 After a mere power loss, both are so. After a move, they are if the old folder is never started again. If either is untrue, links can be overbooked.`, someOf(vouched)))
 	}
 	if len(unfenced) > 0 {
-		parts = append(parts, fmt.Sprintf("On that word, these edges go on with their own logs and no fence: %s.", someOf(unfenced)))
+		parts = append(parts, fmt.Sprintf("If you attest that, these edges go on with their own logs and no fence: %s.", someOf(unfenced)))
 		if orders[0].NeverAgain {
-			parts = append(parts, "No disk that one of theirs was copied from will ever start again.")
+			parts = append(parts, "You also attest that no disk that one of theirs was copied from will ever start again.")
 		}
 	}
 	return strings.Join(parts, "\n")

@@ -48,7 +48,7 @@ No certificate outlasts the CA. If that ends within 30 days, the command says so
 				return err
 			}
 			if !cluster.answered && !yes {
-				return fmt.Errorf("no node answers, so nothing shows that %s is current, and a node would not start with what an old backup signs; if it is current, give --yes", cluster.Dir)
+				return fmt.Errorf("no node answers, so nothing shows that %s is current; if it were an old backup, nodes could not start with the certificates that it signs; if it is current, give --yes", cluster.Dir)
 			}
 			if err := cluster.checkNodes(ids); err != nil {
 				return err
@@ -89,9 +89,13 @@ func newCertIssueCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "issue EDGE NEW_FOLDER",
 		Short: "Make a fresh folder for an edge whose machine was lost",
-		Long: `Make a node's folder with a new certificate and no data. The edge restores what its backups have.
-Unless it had stopped cleanly, its old quota stays fenced for up to max_ttl plus the lease,
-or until 'headroom fence end'.`,
+		Long: `Make a new folder for a node whose disk or machine is lost. It holds a new certificate and no data.
+Start the node from it, and the edge restores its reservations from its backups.
+
+Unless the edge had stopped cleanly, its old quota is then fenced, or kept out of use. That lasts for up to
+max_ttl plus the lease, or until you run 'headroom fence end'.
+
+The steps are in docs/operating/incidents/dead-disk.md.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			cluster, ids, err := f.openToSign(cmd, args[:1])

@@ -19,11 +19,13 @@ func newCertRevokeCommand() *cobra.Command {
 		Short: "Make every edge refuse all of one edge's keys so far, and give it a new one",
 		Long: `Revoke a leaked key, and write a new nodes/EDGE/node.pem in the cluster's folder. Until you have
 copied that to its machine the edge is cut off: it keeps its reservations, and admits from the
-quota that it has. It is refused while the first steward needs the edge because other members are away,
-or their disks are not saving.
+quota that it has. It is refused while the steward core-s1 needs the edge for its majority, because other
+members are away or their disks are not saving.
 
 Commands that have this folder refuse the key too. Other callers do not check for revocation.
-To keep the key from passing for the edge with them, replace the CA.`,
+To keep the key from passing for the edge with them, replace the CA.
+
+The steps are in docs/operating/incidents/stolen-key.md.`,
 		Example: "  headroom cert revoke edge-007 --dir prod",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

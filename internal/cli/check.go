@@ -25,15 +25,18 @@ func newCheckCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "check FILE",
 		Short: "Validate a topology or a workload folder, and list its thin links",
-		Long: `Validate a topology file, or a whole workload folder. It exits with 1 if that is bad, or if a node
-would need more than --memory. It also says when a network should have steward machines, and how many,
-and for how long a dark edge would keep its quota.
+		Long: `Validate a topology file, or a whole workload folder. It exits with 1 if that has a mistake, or if a node
+would need more than --memory. It also says how many steward machines the network should have, if any,
+and for how long a dead edge's quota would stay frozen.
 
-Headroom promises to reject a request only if a link on its path is at least 95% reserved.
-On a thin link the last 5% is too small for every sharing edge to keep two of the largest
-requests in hand, so the promise holds only up to the fill shown. Above that fill a first try
-may be rejected with a time at which to try again. A thin link is never overbooked.
-Those with less than ten of the largest requests for each sharer matter most, and are listed apart.`,
+It lists the thin links: those that are small for the number of edges that share them. Headroom promises
+to reject a request only if a link on its path is at least 95% reserved. On a thin link, the last 5% is
+too little for every edge to keep two of the largest requests in hand. So the promise holds only up to
+the fill that is shown. Above that, a first try may be rejected, with a time at which to try again.
+A thin link is never overbooked.
+
+The links that have room for fewer than ten of the largest requests for each edge matter most, and are
+listed apart.`,
 		Example: "  headroom check topology.yaml --largest 50Mbps --rate 50000",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

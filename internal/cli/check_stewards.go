@@ -35,7 +35,7 @@ func spreadAdvice(t *topology.Topology) string {
 		return ""
 	}
 	if len(t.Stewards) < 3 {
-		return "With fewer than three steward machines, the loss of one stops every refill.\n"
+		return "With fewer than three steward machines, the loss of one stops every refill of the edges' quota.\n"
 	}
 	inRegion := map[string]int{}
 	for _, machine := range t.Stewards {

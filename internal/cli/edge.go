@@ -18,16 +18,24 @@ func newEdgeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "edge --dir NODE_FOLDER",
 		Short: "Run one node of a cluster on this machine",
-		Long: `Run one node from the folder that 'headroom init' made for it, until SIGINT or SIGTERM.
-It then hands over the stewards that it leads, closes its log, and exits. SIGHUP is ignored.
-An edge with a trusted disk leaves its log open if it is cut off, so that its next start can go on alone.
-SIGUSR2 is for a restart on the same machine: the log then stays open, so the next start needs no other node.
-It exits with 3 if it is started after it was retired, or if a later start of the same edge has taken its place.
-It exits with 4 if it has stopped but its folder may hold the only copy of a log: keep it then.
+		Long: `Run one node from the folder that 'headroom init' made for it. Logs go to standard error.
 
 It listens at its addresses in the topology, or on every interface if they are host names or not this
-machine's. A loopback address always stays on loopback.
-Off loopback the API uses TLS and asks clients for a token. Logs go to standard error.`,
+machine's. A loopback address always stays on loopback. Off loopback the API uses TLS and asks clients
+for a token.
+
+Signals:
+  SIGTERM, SIGINT  Stop cleanly: hand over the stewards that it leads, and close its log. An edge with a
+                   trusted disk leaves its log open if it is cut off, so that it can start again alone.
+  SIGUSR2          Stop for a restart on the same machine. The next start then needs no other node.
+                   Do not copy or move the folder afterwards.
+  SIGHUP           Ignored.
+
+Exit statuses:
+  3  It was retired, or a later start of the same edge has taken its place. Do not restart it.
+  4  It has stopped, but its folder may hold the only copy of a log. Keep the folder.
+
+See docs/operating/machines.md.`,
 		Example: "  headroom edge --dir /var/lib/headroom",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -21,7 +21,7 @@ func newExportCommand() *cobra.Command {
 		Use:   "export --to TARGET --state FILE",
 		Short: "Copy every edge's events to JSON lines, NATS JetStream or a webhook",
 		Long: `Follow the events of every edge, and deliver each at least once as a CloudEvent, in its edge's order.
-An event that is repeated has the same id. Every gap is told on standard error.
+An event that is repeated has the same id. Every gap is reported on standard error.
 
 TARGET is one of:
   -                             JSON lines on standard output
@@ -31,7 +31,7 @@ TARGET is one of:
 An edge keeps its rejections only in memory, so --rejections wants an export that runs all the time.
 
 With --once it stops when it has caught up. It fails if an edge or the target has not answered for ` + export.DefaultPatience.String() + `,
-or if events were gone before it read them. A tail that an edge may have lost is no failure.`,
+or if events were gone before it read them. It does not fail for the last events that an edge may have lost with its disk.`,
 		Example: "  headroom export --to nats://localhost:4222 --state export.json",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

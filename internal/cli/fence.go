@@ -26,17 +26,19 @@ import (
 const silencePatience = 30 * time.Second
 
 const (
-	runningStatement = `Each fence marked "ends" becomes its edge's quota again, and no reservation is dropped. You attest that:
-  - the machine that held that quota has been powered off or rebooted since;
-  - no traffic flows, or will, under any reservation that it admitted or restored, but for those that the edge lists;
-  - no caller relies on a higher rate, a later expiry, another group or other links than the edge lists.
-After a mere power loss, all this is so. After a lost disk, any admit, renewal, change or move later than the
-restored log may be missing, and an edge that was cut off may have gone on long after it was last heard.
-A replaced machine with a trusted disk may have admitted even after a reboot, until its lease ended.
+	runningStatement = `Each fence marked "ends" becomes its edge's quota again, and no reservation is dropped.
+After a mere power loss, that is safe. After a lost, old or copied disk, do this first:
+  1. Make sure that the machine that ran the edge before has been powered off or rebooted since.
+  2. Run 'headroom list --edge EDGE'. Stop any traffic that is missing from the list, or that differs
+     from it in rate, expiry, group or links.
+The list may lack whatever happened after the end of the restored log. An edge that was cut off may have gone on
+admitting long after it was last heard, and on a trusted disk even after a reboot, until its lease ended.
+You attest that the earlier machine has been powered off or rebooted since, and that no traffic flows, or will,
+under a reservation that the edge does not list, or with a higher rate, a later expiry, another group or other links.
 `
-	refoundingStatement = `A fence named "refounding" is for all that the edge ever admitted before a steward was refounded.
+	refoundingStatement = `A fence named "refounding" covers everything that the edge admitted before a steward was refounded, so check all of that.
 `
-	neverAgainStatement = `No disk that held this quota will ever start again, unless it is the one that the edge now runs from.
+	neverAgainStatement = `You also attest that no disk that held this quota will ever start again, except one that its edge now runs from.
 `
 	deadStatement = `The quota of each edge that does not answer is freed, and its reservations end. You attest that:
   - every machine that has run it is off;
@@ -71,19 +73,27 @@ func newFenceCommand() *cobra.Command {
 	end := &cobra.Command{
 		Use:   "end TARGET",
 		Short: "Give fenced edges their quota back, or free that of dead ones",
-		Long: `An edge that starts without proof that its disk is current cannot know how its quota was last spent.
-That quota is fenced until all that it could have admitted has expired. This ends the fence now.
-TARGET is an edge, region:NAME or all.
+		Long: `Make frozen quota usable now, instead of waiting for it to return. TARGET is an edge, region:NAME or all.
 
-A running edge gets the quota back, and keeps every reservation that it lists. A dead edge's quota is
-freed, and its reservations end.
+An edge's quota is the share of each link that it may give out. It is frozen in two cases:
 
-Headroom cannot check that this is safe, so it shows what it knows and asks you to attest it.
-Each such start leaves a fence of its own. --keep-restored ends only the latest, since an earlier
-one may be for admits that a lost disk took with it. --fence or --every-fence ends those too.
+  The edge has restarted after a lost disk, or a power loss on a disk that is not trusted. It may have
+  forgotten reservations, so its old quota is "fenced". This command gives the quota back to the edge,
+  which keeps every reservation that it lists.
 
-A trusted disk that boots while it is cut off goes on admitting, for up to the lease after a steward
-last heard it. Until then the command is refused, unless --never-again says that it will not boot.`,
+  The edge does not answer. This command frees its quota, and ENDS ALL OF ITS RESERVATIONS.
+  Give --keep-restored to leave such edges alone.
+
+If traffic still flows under a reservation that is forgotten or ended, links can be overbooked. Headroom
+cannot check that, so it shows what it knows, and asks you to confirm by typing the target.
+
+Each such restart leaves a fence of its own. With --keep-restored only the latest is ended, because an
+earlier one may cover reservations that were lost with a disk. --fence or --every-fence ends those too.
+
+A machine with a trusted disk can boot while it is cut off, and admit until its lease is over. Until then
+the command is refused, unless you promise with --never-again that the old disk will never start again.
+
+The steps are in docs/operating/incidents/fenced-edge.md and docs/operating/incidents/dead-edge.md.`,
 		Example: "  headroom fence end edge-003\n  headroom fence end region:north --keep-restored",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -148,7 +158,7 @@ func (a *admin) endFences(target string, choice operator.FenceChoice, yes bool) 
 		a.say("The fences of %s have ended.\n", someOf(ended))
 	}
 	if left := withFencesLeft(found); len(left) > 0 {
-		a.say("The fences marked \"stays\" stand, for %s. --fence or --every-fence ends them.\n", someOf(left))
+		a.say("The fences marked \"stays\" stand, for %s, because they are from earlier starts. --fence or --every-fence ends them.\n", someOf(left))
 	}
 	return errors.Join(skipped, err, unfinished, unrecorded)
 }
@@ -178,7 +188,7 @@ func chooseFences(found []frozen, choice operator.FenceChoice) (chosen []frozen,
 		}
 	}
 	if len(passed) > 0 && len(choice.Named) == 0 {
-		err = fmt.Errorf("these edges have only fences that may hold admits that an earlier start lost: %s; to end them, give --fence or --every-fence", someOf(passed))
+		err = fmt.Errorf("these edges have only fences from earlier starts, which may cover reservations that were lost then: %s; to end them, give --fence or --every-fence", someOf(passed))
 	}
 	return chosen, err
 }

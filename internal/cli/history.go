@@ -23,8 +23,8 @@ func newHistoryCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "history",
 		Short: "List the latest changes to the topology, the outages and the tokens, and who made them",
-		Long: fmt.Sprintf(`List the latest %d changes, the oldest first. A long one is cut short: the log of the node that led
-the steward core-s1 has its steps. A version that only frees the room kept for a reroute is left out.
+		Long: fmt.Sprintf(`List the latest %d changes, the oldest first. A long one is cut short, and is whole in the log of the
+node that led the steward core-s1. Versions that the cluster makes only to free frozen room are left out.
 Without an inventory, 'link-down' and 'link-up' are only in the logs of their links' stewards.`, plan.MostDeeds),
 		Example: "  headroom history",
 		Args:    cobra.NoArgs,

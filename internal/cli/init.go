@@ -18,8 +18,8 @@ func newInitCommand() *cobra.Command {
 	var own caFlags
 	cmd := &cobra.Command{
 		Use:   "init --topology FILE",
-		Short: "Found a cluster: its identity, its certificates and a folder for each node",
-		Long: `Found a cluster in a missing or empty folder. Move each nodes/EDGE in it to that edge's machine
+		Short: "Create a cluster: its identity, its certificates and a folder for each node",
+		Long: `Create a cluster in a missing or empty folder. Move each nodes/EDGE in it to that edge's machine
 and run 'headroom edge' there. Keep the rest safe: ca.key signs certificates, admin.json changes
 the cluster, and client.json makes reservations.
 
@@ -60,7 +60,7 @@ A topology with an address off loopback must state trust_disk, for all nodes or 
 			cmd.PrintErr(takeoverAdvice(t))
 			cmd.PrintErr(trialLine(t.Trial))
 			if len(p.Hosts()) <= 2 {
-				cmd.PrintErrln("Warning: with fewer than three nodes to hold the stewards, no majority can vouch for a folder. Once one has run, moving it will need 'headroom attest all'.")
+				cmd.PrintErrln("Warning: with fewer than three nodes to hold the stewards, no majority can vouch for a folder that has moved. If you later move a node to another machine, you will need 'headroom attest all'.")
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Founded cluster %s, with a folder for each edge in %s.\nMove each to its machine and start it there, like this:\n  headroom edge --dir %s\n",
 				p.Cluster, filepath.Dir(cluster.NodeDir(0)), cluster.NodeDir(0))

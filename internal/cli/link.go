@@ -15,7 +15,7 @@ import (
 
 const (
 	linkHolders = 20
-	howItDrains = "Renewals of the least important class are refused for as much as is needed, and nothing ends before its expiry. The first of several classes is always renewed."
+	howItDrains = "To make room, renewals of the least important class are refused for as much as is needed. Nothing ends before its expiry, and the most important of several classes is always renewed."
 )
 
 func newLinkCommand() *cobra.Command {
@@ -26,12 +26,12 @@ func newLinkCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "link ID",
 		Short: "Show who holds a link's capacity, and when frozen quota comes back",
-		Long: `Show a link's books as its steward's leader has them: frozen holders first, then the largest.
+		Long: `Show which edges hold a link's capacity, as its steward sees it: frozen quota first, then the largest holders.
 What is reserved is exact for a link with up to 64 holders that all answer, and otherwise up to 10 s old.
 
-A silent edge keeps its quota until it reports, or until all that it could have admitted has
-expired. A fence is the quota of an edge that could not prove its disk current. Both return to the pool at the
-time shown, later only if the steward was down.`,
+Quota is frozen while its edge does not answer, or is fenced because the edge may have forgotten
+reservations. It returns when the edge reports, or when all that the edge could have admitted has expired.
+That is at the time shown, or later if the steward was down meanwhile.`,
 		Example: "  headroom link core-1",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -19,16 +19,18 @@ import (
 const linkStateTimeout = 3 * time.Second
 
 func newLinkDownCommand() *cobra.Command {
-	return linkStateCommand(true, "down", "Declare links cut", `The links then admit and extend nothing. Edges move the reservations on them to their paths' protection,
+	return linkStateCommand(true, "down", "Declare links cut", `The links then admit and extend nothing. Edges move the reservations on them to their paths' protect lists,
 the most important class first. What does not fit is marked stranded: it is never evicted, and moves
 when there is room. An edge that is cut off hears of it when it is back.
 
 In a cluster that keeps an inventory, each link's circuit also gets an outage, so paths go around it.
-That needs the steward core-s1, and happens by itself once that has a leader.`)
+That needs the steward core-s1, and happens by itself once that has a leader.
+
+The steps are in docs/operating/incidents/fibre-cut.md.`)
 }
 
 func newLinkUpCommand() *cobra.Command {
-	return linkStateCommand(false, "up", "Declare links mended", `The links then admit again, and edges move their paths' reservations back from protection. What does not
+	return linkStateCommand(false, "up", "Declare links mended", `The links then admit again, and edges move their paths' reservations back to them. What does not
 fit is marked stranded, as after a cut. If your routing does not revert by itself, put this off until
 you switch the traffic back.
 

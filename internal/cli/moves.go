@@ -121,7 +121,7 @@ func (a *admin) awaitMoved() error {
 
 func nextAfterMove(arbiter *v1.Steward) string {
 	if len(arbiter.Waiting) > 0 {
-		return fmt.Sprintf("These members wait for your word on their disks: %s. After a planned move, give it with 'headroom attest all'.", someOf(arbiter.Waiting))
+		return fmt.Sprintf("These members wait for your word on their disks: %s. If you have only moved them, run 'headroom attest all' to say that they lost nothing.", someOf(arbiter.Waiting))
 	}
 	return "Do what 'headroom status' says."
 }

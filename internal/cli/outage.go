@@ -35,11 +35,15 @@ func newOutageAddCommand() *cobra.Command {
 	cmd := outageCommand(order, &cobra.Command{
 		Use:   "add NAME",
 		Short: "Route around a circuit, a duct or a node",
-		Long: `Reroute every path that crosses NAME. Reservations follow, and what does not fit is stranded. Outages
-add up, and outlast an 'apply'. The cluster must have been given an inventory. It is safe to repeat.
+		Long: `Reroute every path that crosses NAME. Reservations follow their paths. One that does not fit is
+"stranded": it keeps its expiry, and moves when there is room. Paths avoid all outages at once, and
+outages stay in force after an 'apply'. The cluster must have been given an inventory. It is safe to repeat.
 
-A planned outage starts and ends by itself. No room is kept for it beforehand, so its start is like a cut.
+A planned outage starts and ends by itself. A request that would last past its start must also fit
+the links that its path will have then. Reservations that were made before it was planned may be stranded.
 --dry-run shows how much of what is live now would be stranded.
+
+The steps for a cut are in docs/operating/incidents/fibre-cut.md.
 
 ` + aboutOutageTimes,
 		Example: "  headroom outage add river\n  headroom outage add CKT-1 --from 2030-05-01T02:00:00Z --until 2030-05-01T04:00:00Z --dry-run",

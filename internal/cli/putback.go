@@ -11,9 +11,10 @@ import (
 	"headroom/internal/host/nodedir"
 )
 
-const afterPutBack = `Next, 'headroom status' names the stewards that need 'headroom refound'. That brings back the changes
+const afterPutBack = `Next, run 'headroom status', and 'headroom refound' each steward that it names. That brings back the changes
 that the cluster's folder knows of. Repeat any others that were made after the snapshot, and every
-link-down and link-up since, which the folder does not keep.`
+link-down and link-up since, which the folder does not keep.
+See docs/operating/incidents/restored-from-a-snapshot.md.`
 
 func newPutBackCommand() *cobra.Command {
 	var (
@@ -23,13 +24,17 @@ func newPutBackCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "put-back TARGET | --node-dir DIR",
-		Short: "Declare that edges' disks were put back to a snapshot",
-		Long: `Edges notice when some disks are put back to an earlier state, because the others remember more. If a whole
-fleet is put back together, nobody is left to notice. This says so. Each such edge then has its quota fenced, and
-discards its stewards' replicas. Nothing undoes that. Declare all of them before you refound a steward.
+		Short: "Declare that nodes' disks were restored from a snapshot",
+		Long: `Tell nodes that their disks were restored ("put back") from a snapshot or a backup. If only a few were,
+the other nodes usually notice. If all were restored together, nobody can, and links would be overbooked.
 
-Use --node-dir on each machine before its edge starts, so that nothing is ever admitted from the old state.
-For edges that run already, give a TARGET: an edge, region:NAME or all.`,
+A node that you declare has its quota fenced, and discards its replicas of the stewards' records. That
+cannot be undone. Declare every restored node before you run 'headroom refound'.
+
+Use --node-dir on each machine before its node starts, so that nothing is admitted from the old state.
+For nodes that are running already, give a TARGET: an edge, region:NAME or all.
+
+The steps are in docs/operating/incidents/restored-from-a-snapshot.md.`,
 		Example: "  headroom put-back --node-dir /var/lib/headroom\n  headroom put-back all",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -48,7 +53,7 @@ For edges that run already, give a TARGET: an edge, region:NAME or all.`,
 			} else if err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "At its next start, %s will not believe its disk.\n%s\n", node.Name(), afterPutBack)
+			fmt.Fprintf(cmd.OutOrStdout(), "At its next start, %s will not believe its disk, and will treat it as restored from a snapshot.\n%s\n", node.Name(), afterPutBack)
 			return nil
 		},
 	}

@@ -21,7 +21,7 @@ func (a *admin) dateReach(now *plan.Plan, fleet *v1.GetPlanResponse) error {
 	cluster, err := a.getCluster()
 	ends, known := reachEnds(now, fleet, cluster, time.Now())
 	if err != nil || !known {
-		a.say("Not every node is known to have the lower max_ttl, so fences and refoundings last for up to %s. Apply the file again when all answer.\n", topology.FormatDuration(now.Reach))
+		a.say("Not every node is known to have the lower max_ttl, so after a fault, quota may still be frozen for up to %s. Apply the file again when all answer.\n", topology.FormatDuration(now.Reach))
 		return nil //nolint:nilerr // The change itself is made.
 	}
 	_, err = a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) {

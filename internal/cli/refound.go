@@ -33,14 +33,18 @@ func newRefoundCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "refound STEWARD",
 		Short: "Start a steward afresh after it has lost most of its members for good",
-		Long: `A steward without a majority grants nothing. If its members cannot be brought back, this founds
-it again on nodes that answer. It rebuilds its books from their reports. A link grants nothing
-more while any of its edges is silent or fenced, until all that edge could have admitted has expired
-or 'headroom fence end' ends its fence. The other edges keep what they hold meanwhile.
+		Long: `Rebuild a steward, the Raft group that deals out the quota of some links, after it has lost most of its
+members for good. This starts it afresh on the nodes that answer, and rebuilds its records from the edges'
+reports. If the old members are only cut off, and still running, links can be overbooked.
 
-It is refused while the steward has a leader. The first steward in 'headroom status' orders all
-changes, so if that one is lost too, refound it first. If the cluster's folder has a newer topology than any
-edge that answers, refounding that one keeps it, with its tokens. To drop it, give --api and no --dir.`,
+The edges keep the quota that they hold. But a link grants no more while any of its edges is silent or
+fenced. That lasts until all that the edge could have admitted has expired, or until 'headroom fence end'.
+
+The command is refused while the steward has a leader. The steward core-s1 commits all changes to the
+cluster, so if that one is lost too, rebuild it first. If the cluster's folder has a newer topology than
+any edge that answers, core-s1 gets that one, with its tokens. To use the edges' instead, give --api and no --dir.
+
+The steps are in docs/operating/incidents/no-leader.md.`,
 		Example: "  headroom refound north-s1",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -126,9 +130,9 @@ If the old steward is still granting somewhere, links can be overbooked.`, name,
 			a.say("Steward %s is refounded. Its members wait for other nodes before they elect a leader, and 'headroom status' says which.\n", name)
 			return nil
 		case tries == mostFoundings || !neverFounded(steward):
-			return fmt.Errorf("steward %s has been ordered, but most of its founders have not founded it; 'headroom status' says what it needs", name)
+			return fmt.Errorf("the order to refound steward %s is given, but most of its new members have not started it yet; 'headroom status' says what it needs", name)
 		}
-		a.say("Some of its founders have restarted before they could found it, so it is refounded again.\n")
+		a.say("Some of its new members restarted before they could start it, so it is refounded again.\n")
 	}
 }
 

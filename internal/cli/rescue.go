@@ -30,7 +30,9 @@ func newRescueBeginCommand() *cobra.Command {
 		Short: "Start the new folder from a copy of any edge's",
 		Long: `Start a new cluster folder from any edge's node.json, plan.pb (or plan.cbor) and ca.crt. It holds a file named
 ` + nodedir.RescueFile + `. Copy that into every edge's folder, which proves that the machines are yours, and
-then run 'headroom rescue finish'. No edge needs a restart.`,
+then run 'headroom rescue finish'. No edge needs a restart.
+
+The steps are in docs/operating/incidents/lost-cluster-folder.md.`,
 		Example: "  headroom rescue begin copy-of-edge-001 --dir prod",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -113,7 +115,7 @@ func (a *admin) finishRescue(own *pki.Authority) error {
 	}
 	// The edge that is asked may itself take a moment to learn of the token.
 	_ = persist(a.cmd.Context(), spreadPatience, func() error { _, _, err := a.getPlan(false); return err }, codes.Unauthenticated) // The report names any failure.
-	a.reportStragglers("do not know the new tokens yet; they take none of it without " + nodedir.RescueFile)
+	a.reportStragglers("do not know the new tokens yet; they accept no change until their folders have " + nodedir.RescueFile)
 	a.say("%s is the cluster's folder now. If the lost one may have been stolen, finish replacing the CA at once, and check 'headroom token list'.\n", folder.Dir)
 	for _, t := range lostTokens(folder) {
 		a.say("In that case also run: headroom token revoke %s --dir %s\n", t.Name, topology.ShellWord(folder.Dir))

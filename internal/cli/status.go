@@ -52,14 +52,19 @@ func newStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status [EDGE]",
 		Short: "Show the cluster's health and fullest links, or one edge's own view",
-		Long: `Show what needs an operator and what to do about it. Then show the stewards and the edges (troubled
-ones first), the fullest links, and the links that have refused the most bandwidth. A steward is a small
-group of nodes that keeps the books of some links, and deals their capacity to the edges.
+		Long: `Show what needs an operator, and what to do about it. Then show the stewards and the edges (troubled
+ones first), the fullest links, and the links that have refused the most bandwidth. A steward is a Raft
+group that deals out the capacity of some links to the edges, as quota.
 
-Of a link's capacity, RESERVED is under reservations as edges last reported, SLACK is ready
-at edges, POOL is held by none, and FROZEN is held by silent edges or fenced.
+Each link's capacity is in four parts:
+  RESERVED  Live reservations hold it, as the edges last reported.
+  SLACK     Edges hold it as quota, ready for their next requests.
+  POOL      No edge holds it.
+  FROZEN    It is held for an edge that is silent or fenced, and nobody can use it.
 
-With EDGE, show what that edge holds of each link, and why it would reject a request there.`,
+With EDGE, show what that edge holds of each link, and why it would reject a request there.
+
+docs/operating/incidents/README.md leads from each problem to its steps.`,
 		Example: "  headroom status\n  headroom status edge-001",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -62,7 +62,7 @@ func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
 	}
 	printRecovery(w, e)
 	if e.SpendsUntil != nil {
-		fmt.Fprintf(w, "Where no steward has checked it in, it admits and renews from the quota in its log until %s.\n", moment(e.SpendsUntil))
+		fmt.Fprintf(w, "On the links of stewards that it has not reached yet, it admits and renews from the quota in its log until %s.\n", moment(e.SpendsUntil))
 	}
 	switch {
 	case e.WhyItAdmitsNothing == operator.DiskNotSaving:
@@ -97,7 +97,7 @@ func printHoldings(w io.Writer, e *v1.GetEdgeResponse) error {
 	}
 	fmt.Fprintf(w, ".\nAdmits since it started: %s. Rejects: %s.\n", wholeNumber(e.Admits), rejectsInWords(e.Rejects))
 	if o := e.Overdue; o != nil {
-		fmt.Fprintf(w, "Past their expiries: %d, which keep up to %s until they are released, or until %s. No stopwatch measured the edge's downtime.\n",
+		fmt.Fprintf(w, "Past their expiries: %d, which keep up to %s until they are released, or until %s. No stopwatch, or clock that cannot be set, measured how long the edge was down.\n",
 			o.Reservations, roundedRate(o.Kbps), moment(o.Until))
 	}
 	var backups []string
@@ -145,7 +145,7 @@ func printRecovery(w io.Writer, e *v1.GetEdgeResponse) {
 	command := "headroom fence end " + topology.TargetOf(e.Id)
 	if len(e.AwaitedBackups) > 0 {
 		fmt.Fprintf(w, "Power up or reconnect %s. Otherwise 'headroom attest %s' gives up whatever only they have.\n"+
-			"A backup that runs is awaited too while its disk fails to read the copy, which its log then says.\n", someOf(e.AwaitedBackups), topology.TargetOf(e.Id))
+			"If such a backup is running, its disk may be failing to read the copy. Its log would say so.\n", someOf(e.AwaitedBackups), topology.TargetOf(e.Id))
 	}
 	if e.AwaitedHome != "" {
 		fmt.Fprintf(w, "It goes on by itself once it reaches a leader of steward %s. 'headroom status' says whether that has one.\n", e.AwaitedHome)
@@ -163,12 +163,12 @@ func printRecovery(w io.Writer, e *v1.GetEdgeResponse) {
 	if e.FencedUntil != nil && e.DoubtUntil == nil {
 		fmt.Fprintf(w, "A refounding has fenced its old quota until %s; '%s' gives it back sooner.\n", moment(e.FencedUntil), command)
 	} else if e.FencedUntil != nil {
-		fmt.Fprintf(w, "Its old quota is fenced until %s; '%s' gives it back sooner. Until then an unknown id may be one that was lost.\n", moment(e.FencedUntil), command)
+		fmt.Fprintf(w, "Its old quota is fenced until %s; '%s' gives it back sooner. Until then, an id that it does not know may be that of a reservation which it has lost.\n", moment(e.FencedUntil), command)
 		fmt.Fprintf(w, "Its restored log reaches %s. Before this start it was last heard at about %s.\n", pastMoment(e.RestoredTo), pastMoment(e.LastHeard))
 	}
 	for _, f := range slices.Backward(e.Fences) {
 		if f.LeasedUntil != nil {
-			fmt.Fprintf(w, "The old disk could boot cut off and admit until %s. Before then that command needs --never-again, your word that it will not.\n", moment(f.LeasedUntil))
+			fmt.Fprintf(w, "The old disk could boot cut off and admit until %s. Before then that command needs --never-again, with which you promise that the old disk will never start again.\n", moment(f.LeasedUntil))
 			break
 		}
 	}
@@ -179,7 +179,7 @@ func printRecovery(w io.Writer, e *v1.GetEdgeResponse) {
 		}
 	}
 	if slices.ContainsFunc(e.Fences, (*v1.Fence).GetEarlier) {
-		fmt.Fprintln(w, "It has a fence of an earlier start, which may hold admits that are missing if a disk was lost then.")
+		fmt.Fprintln(w, "It has a fence of an earlier start, which may cover reservations that it has forgotten, if a disk was lost then.")
 	}
 	switch {
 	case e.PowerLoss == v1.PowerLoss_POWER_LOSS_FREE:

@@ -330,7 +330,7 @@ func (t *target) anyEdge(ctx context.Context) (*connection, error) {
 	case err == nil, len(edges) == 0:
 		return c, err
 	case folder.Plan.MachinesOnly && !onlyCallersToken:
-		return nil, fmt.Errorf("this token goes only to a steward machine, or to an edge that you name with --edge; start a machine, on a new folder if need be: %w", err)
+		return nil, fmt.Errorf("this token goes only to a steward machine, or to an edge that you name with --edge, in case an edge is stolen; start a machine, on a new folder if need be: %w", err)
 	}
 	return t.pick(ctx, edges)
 }

@@ -87,12 +87,12 @@ func durationFlag(flag, text string) (*durationpb.Duration, error) {
 
 var reasonsInWords = map[v1.Reason]string{
 	v1.Reason_REASON_LINK_FULL:        "it is full, as far as the edge knows",
-	v1.Reason_REASON_QUOTA_ON_ITS_WAY: "the edge holds too little of it, and has asked for more",
-	v1.Reason_REASON_CUT_OFF:          "the edge is cut off from its steward, and lacks the quota or may not promise so late an expiry",
+	v1.Reason_REASON_QUOTA_ON_ITS_WAY: "the edge holds too little quota for it, and has asked for more",
+	v1.Reason_REASON_CUT_OFF:          "the edge is cut off from its steward, and either has too little quota left or cannot grant so long a ttl",
 	v1.Reason_REASON_CATCHING_UP:      "the edge is catching up after a start or a lost disk, and cannot admit this yet",
 	v1.Reason_REASON_CLOCK_SUSPECT:    "the edge's clock disagrees with its peers'",
 	v1.Reason_REASON_LINK_DOWN:        "it has been declared down",
-	v1.Reason_REASON_KEPT:             "its room is owed to stranded reservations of a more important class, or to what a planned outage will send there",
+	v1.Reason_REASON_KEPT:             "its room is owed to more important reservations that a cut has stranded, or to traffic that a planned outage will send there",
 }
 
 var limitsInWords = map[v1.Limit]string{
@@ -103,16 +103,24 @@ var limitsInWords = map[v1.Limit]string{
 // whyRejected says what is the matter with a rejection's link.
 func whyRejected(r *v1.Rejection) string {
 	if r.EdgeTime != nil {
-		return "the edge had just lost the end of its log, and the request had no later madeAt"
+		return "the edge had just lost the end of its log, and the request had no madeAt to show that it was made after that"
 	}
 	why := cmp.Or(limitsInWords[r.GetLimit()], reasonsInWords[r.Reason], r.Reason.String())
 	if r.Class != "" {
-		why = fmt.Sprintf("%s (this is about the limit of class %s)", why, printable(r.Class))
+		why = classLimitInWords(r, why)
 	}
 	if r.GetAdvisory() {
 		why += " (only as advice, under enforce: false)"
 	}
 	return why
+}
+
+// classLimitInWords is for a rejection in which a class's limit stood in the way, and not the whole link.
+func classLimitInWords(r *v1.Rejection, why string) string {
+	if r.Reason == v1.Reason_REASON_LINK_FULL {
+		return "class " + printable(r.Class) + " has too little left of its share of the link, which up_to sets"
+	}
+	return why + ", within the share that class " + printable(r.Class) + " may use"
 }
 
 // decide puts a Reserve, a Modify or an Extend to the edge that the command line names, and prints

@@ -19,11 +19,14 @@ import (
 	"headroom/internal/host/pki"
 )
 
-const rolesHelp = `A token with the role "read" may read reservations, events, status and metrics. One with "reserve" may
-also reserve, modify, extend and release, but sees only its tenant's reservations, and with --tenant nothing else.
-One with "operate" may read, and run link-down and link-up. One with "export" may read, and retire waits for its exports.
-One with "admin" may do all of this, change the topology and the credentials, and give the orders that rest
-on an operator's word: fence end, attest, put-back and refound. It signs its changes with a key that only the file from --out has.`
+const rolesHelp = `Roles:
+  read     Read reservations, events, status and metrics.
+  export   Read, and report an export's progress, which 'headroom retire' waits for.
+  reserve  Also reserve, modify, extend and release, but see only one tenant's reservations.
+           With --tenant, it cannot see the status or the metrics.
+  operate  Read, and run outage, link-down and link-up.
+  admin    Do all of this, change the topology and the credentials, and run fence end, attest, put-back
+           and refound. An admin signs changes with a key that is only in the file from --out.`
 
 func newTokenCommand() *cobra.Command {
 	return commandGroup("token", "Add, list and revoke named tokens", newTokenAddCommand(), newTokenListCommand(), newTokenRevokeCommand())

@@ -22,7 +22,7 @@ func newUpCommand() *cobra.Command {
 		Long: `Start one process for each edge, on loopback, and stay in the foreground until SIGINT or
 SIGTERM, which stops them all.
 
-If the folder is missing or empty, a new cluster is founded in it. Otherwise the one there is
+If the folder is missing or empty, a new cluster is created in it. Otherwise the one there is
 resumed, with its reservations and its addresses. Once every edge can admit, their addresses
 are written to cluster.json in the folder. Each edge logs to nodes/EDGE/edge.log.`,
 		Example: "  headroom up\n  headroom up --topology network.yaml --dir /tmp/trial",

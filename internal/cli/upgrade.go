@@ -21,11 +21,14 @@ func newFinishUpgradeCommand() *cobra.Command {
 		Short: "Turn on the features of a release, once every node runs it",
 		Long: `Nodes use only the features of the cluster's feature version, so a release and the one before it can run side by
 side, and a node can go back. This raises that version to this command's own, and fails unless every node
-answers and supports it. From then on an earlier release refuses to run, and its command to change the cluster.
+answers and supports it. After that you cannot go back: an earlier release refuses to run, and its
+command cannot change the cluster.
 
 From feature version 8 an admin signs each change of the topology, tokens and certificates. The command saves a signing
 key in the credential file that it uses. It signs the cluster as it stands, so check 'headroom token list' and
-'headroom topology' first.`,
+'headroom topology' first.
+
+The steps are in docs/operating/upgrade.md.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return withAdmin(cmd, &to, func(a *admin) error { return a.finishUpgrade(yes) })

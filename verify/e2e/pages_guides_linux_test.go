@@ -119,7 +119,7 @@ func bringsACA(r *reader) {
 func upgrades(r *reader) {
 	r.hasAFilm(manualsNetwork)
 	r.standIn("systemctl")
-	r.runs("systemctl restart")
+	r.runs("systemctl start")
 	r.watches("headroom status", allWell)
 	r.runs("finish-upgrade", "feature version is 8")
 	r.sees("mkdir old; touch old/headroom old/headroom.service")

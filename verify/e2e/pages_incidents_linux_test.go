@@ -88,7 +88,7 @@ func replacesADeadDisk(r *reader) {
 func freesADeadEdge(r *reader) {
 	r.hasAFilm(trusted + manualsNetwork)
 	r.do(workload.PowerOff, "edge-001")
-	r.watches("headroom link", "silent", "edge-001")
+	r.watches("headroom link", "silent", "edge-001", r.page.name)
 	r.isRefused("fence end edge-001 --dir", "--never-again")
 	r.runs("--never-again", "have ended")
 	r.reserves("all", "edge-002", "--path iptv --rate 950Mbps")
@@ -126,7 +126,7 @@ func vouchesForMembers(r *reader) {
 		r.do(workload.PowerOff, "all")
 		r.do(workload.Restart, "edge-001")
 		r.do(workload.Restart, "edge-002")
-		r.watches("headroom status", "core-s1 has no leader", "'headroom attest core-s1'")
+		r.watches("headroom status", "core-s1 has no leader", "'headroom attest core-s1'", r.page.name)
 		r.runs(command, "The wait is over")
 		r.sees("headroom link core-1")
 		r.do(workload.Restart, "edge-003")
@@ -167,6 +167,7 @@ func waitsForABackup(r *reader) {
 	r.do(workload.Kill, backup)
 	r.do(workload.Restart, "edge-001")
 	r.watches("status edge-001", "backup", backup, "'headroom attest edge-001'")
+	r.sees("headroom status", r.page.name)
 }
 
 func givesUpABackup(r *reader) {
@@ -187,6 +188,7 @@ func vouchesForADisk(r *reader) {
 func endsAFence(r *reader) {
 	r.hasAFilm(untrusted + manualsNetwork)
 	r.strikes("edge-001", workload.PowerOff, workload.Restart)
+	r.sees("headroom status", r.page.name)
 	r.watches("headroom list", "film")
 	r.runs("fence end edge-001 --dir", "have ended")
 	r.watches("status edge-001", "is ready")
@@ -260,6 +262,7 @@ func makesRoom(r *reader) {
 		_, _ = r.clients["edge-001"].Admission.Batch(r.t.Context(), batch) // It fails once the log is full.
 		return r.printed(r.block("status edge-001"), "reached copy_size")
 	})
+	r.sees("headroom status", r.page.name)
 	r.save("network.yaml", untrusted+"\ncopy_size: 4GiB"+manualsNetwork)
 	r.runs("apply")
 	r.watches("status edge-001", "is ready")
@@ -271,7 +274,7 @@ func mendsAPair(r *reader) {
 	r.hasAFilm(untrusted + manualsPair)
 	r.sees("headroom status", paired)
 	r.do(workload.Kill, "edge-001b")
-	r.sees("headroom status", "unpaired")
+	r.sees("headroom status", "unpaired", r.page.name)
 	r.runs("status edge-001", "edge-001b")
 	r.runs("cert issue")
 	r.installs("edge-001b")

@@ -88,6 +88,16 @@ func TestEveryOperatorsPageWithCommandsIsFollowed(t *testing.T) {
 	}))
 }
 
+func TestMessagesAndAlertsNameOnlyPagesThatExist(t *testing.T) {
+	t.Parallel()
+	named := strings.Fields(runIn(t, "../..", nil, "grep", "-rhoE", `docs/[a-zA-Z/-]+\.md`, "internal/cli", "internal/serve", "deploy"))
+	check(t, unless(len(named) > 30, "only %d pages are named", len(named)))
+	for _, page := range named {
+		_, err := os.Stat("../../" + page)
+		check(t, err)
+	}
+}
+
 var (
 	fencedBlock = regexp.MustCompile("(?ms)^( *)```(\\w*)\n(.*?)^ *```$")
 	attested    = regexp.MustCompile(`headroom (?:fence end|attest|refound|put-back) (\S+)`)

@@ -87,13 +87,13 @@ func WhyItAdmitsNothing(p *plan.Plan, e *view.Edge) string {
 		leader, _ := p.Partner(e.Node)
 		return "standing by: " + nodeName(p, leader) + " leads"
 	case ByHome:
-		return waiting + whyNotAlone(e) + "; give that steward a majority, and the edge a way to it"
+		return waiting + whyNotAlone(e) + "; give that steward a majority by starting its members, and see that the edge can reach them"
 	case ByBackups:
 		return waiting + "; power up " + placement.SomeOf(nodeNames(p, e.Awaited)) + ", or else run 'headroom attest " + self + "'"
 	case ByFence:
 		return "fenced: it admits nothing new while its old quota is fenced; run 'headroom fence end " + self + "'"
 	case BySteward:
-		return "no path has quota that it may use; give its stewards a majority, and the edge a way to them"
+		return "no path has quota that it may use; see that most members of its stewards run, and that the edge can reach them"
 	case ByLinks:
 		return "every path crosses a link that is down; mend it, and run 'headroom link-up'"
 	case ByPaths:

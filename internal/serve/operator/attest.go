@@ -34,7 +34,7 @@ func (a *attestations) take(word topic, seen *diskBasis) (due bool, _ error) {
 	case seen.Taken == a.taken-1 && word == a.last:
 		return false, nil
 	}
-	return false, reason.Refused.New("it has been given another word about its disk since the order was made; give it again if it still holds")
+	return false, reason.Refused.New("something else has been attested about its disk since the order was made; give it again if it still holds")
 }
 
 func (s *Service) basisToAttest(ctx context.Context, edge string) (*v1.GetBasisResponse, error) {

@@ -32,11 +32,11 @@ func waitProblems(c *v1.GetClusterResponse) []edgeProblem {
 	forBackups, backups := reachBackups(c, slices.Compact(backups))
 	return []edgeProblem{{
 		has:  func(e *v1.EdgeSummary) bool { return e.AwaitedHome != "" },
-		text: "These edges have started, and wait for their home stewards", cost: "They admit and renew nothing meanwhile.", critical: true,
+		text: "These edges have started, and wait for their home stewards", cost: "They admit and renew nothing meanwhile.", critical: true, page: noLeaderPage,
 		remedy: fixed(forHomes + placement.SomeOf(homes) + "."), alsoNamed: labelled("steward", ifCutShort(homes)),
 	}, {
 		has:  func(e *v1.EdgeSummary) bool { return len(e.AwaitedBackups) > 0 && !awaitsPartner(e) },
-		text: "These edges wait for their backups' copies of their logs", cost: "They admit and renew nothing meanwhile.", critical: true,
+		text: "These edges wait for their backups' copies of their logs", cost: "They admit and renew nothing meanwhile.", critical: true, page: backupPage,
 		remedy: func(names []string) string {
 			return fmt.Sprintf("%s%s. Otherwise give up each edge's copies, as with 'headroom attest %s'. Whatever only they have is lost, and the old quota is fenced.",
 				forBackups, placement.SomeOf(backups), attestTarget(c, topology.EdgePrefix, edgeTarget(names[:1], ""))) // A wider target may vouch for members.
@@ -44,7 +44,7 @@ func waitProblems(c *v1.GetClusterResponse) []edgeProblem {
 		alsoNamed: labelled("backup", ifCutShort(backups)),
 	}, {
 		has:  awaitsPartner,
-		text: "These halves of pairs wait for their other halves, which may have confirmed more", cost: "They admit and renew nothing meanwhile.", critical: true,
+		text: "These halves of pairs wait for their other halves, which may have confirmed more", cost: "They admit and renew nothing meanwhile.", critical: true, page: lostStandbyPage,
 		remedy: func(names []string) string {
 			return fmt.Sprintf("Power up or reconnect %s. Otherwise 'headroom attest %s' goes on without what only the other half has, and the old quota is fenced.",
 				placement.SomeOf(partners), attestTarget(c, topology.EdgePrefix, edgeTarget(names[:1], "")))
@@ -97,25 +97,25 @@ func fenceProblems(p *plan.Plan, edges []standing, summaries []*v1.EdgeSummary) 
 	// --keep-restored keeps the command away from the dead edges of a wide target.
 	remedy := func([]string) string {
 		command := edgeTarget(names, topology.AllEdges+" --keep-restored --every-fence")
-		return "'headroom fence end " + command + "' gives the quota back, and stops no traffic. It attests that the machine that ran before has been " +
-			"powered off or rebooted since, and that nothing is in use but what the edge lists, on the listed terms and until the listed expiry. After a mere power loss that is so."
+		return "'headroom fence end " + command + "' gives the quota back, and stops no traffic. First make sure that the machine that ran the edge before has been " +
+			"powered off or rebooted since, and that all of its traffic matches a reservation that the edge lists. After a mere power loss that is so."
 	}
 	return []edgeProblem{{
 		has:  func(e *v1.EdgeSummary) bool { return needsOrder(e) && e.AdmitsNothing },
-		text: "These edges admit nothing new, because their old quota is fenced", critical: true, remedy: remedy,
+		text: "These edges admit nothing new, because their old quota is fenced", critical: true, remedy: remedy, page: fencedEdgePage,
 		cost: "Reservations that their new quota does not cover are not renewed." + costOfBeingAlone(p, edges),
 	}, {
 		has:  func(e *v1.EdgeSummary) bool { return needsOrder(e) && !e.AdmitsNothing && named[e.Id].unvouched },
-		text: "These edges reached no backup after a refounding, so other machines may have replaced them", critical: true, remedy: remedy,
+		text: "These edges reached no backup after a refounding, so other machines may have replaced them", critical: true, remedy: remedy, page: fencedEdgePage,
 		cost: "They renew what they hold, but their old quota is fenced.",
 	}, {
 		has:  func(e *v1.EdgeSummary) bool { return needsOrder(e) && !e.AdmitsNothing && !named[e.Id].unvouched },
-		text: "These edges started without proof that their disks are current", critical: true, remedy: remedy,
+		text: "These edges started without proof that their disks are current", critical: true, remedy: remedy, page: fencedEdgePage,
 		cost: "Their old quota is fenced, so they admit and renew only where a link has room beside it.",
 	}, {
 		has:  func(e *v1.EdgeSummary) bool { return named[e.Id].ordered },
 		text: "These edges have an order to end their fences that is not carried out", critical: true,
-		cost:   "A steward has no leader, or was refounded and what its edges list does not fit a link.",
-		remedy: fixed("Give it a leader and repeat the command, or see in 'headroom link LINK' by how much that is over, and release that much or raise its capacity."),
+		cost:   "Either a steward has no leader, or it was refounded and its edges' reservations add up to more than a link's capacity.",
+		remedy: fixed("Give it a leader if it has none, and repeat the command. Otherwise 'headroom link LINK' shows the excess: release that much, or raise the capacity."),
 	}}
 }

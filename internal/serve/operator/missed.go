@@ -29,6 +29,6 @@ func missedProblems(p *plan.Plan, stewards []heard, silent []unit.NodeID) []*v1.
 	names := nodeNames(p, slices.Compact(members))
 	return []*v1.Problem{{
 		Text:   "Some edges cannot reach these members of stewards, so others lead where they can: " + placement.SomeOf(names) + ".",
-		Remedy: "Check the way to their peer ports. Each edge that misses one says so in its log.", AllNamed: ifCutShort(names),
+		Remedy: "Check the network to their peer ports. Each edge that cannot reach one says so in its log.", AllNamed: ifCutShort(names),
 	}}
 }

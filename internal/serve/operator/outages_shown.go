@@ -33,7 +33,7 @@ func outageProblems(p *plan.Plan) (problems []*v1.Problem) {
 	orphans := placement.OrphanedOutages(p)
 	if len(orphans) > 0 {
 		problems = append(problems, &v1.Problem{
-			Text:   "The inventory no longer has " + placement.SomeOf(orphans) + ", whose outage keeps traffic off nothing.",
+			Text:   "The inventory no longer has " + placement.SomeOf(orphans) + ", so its outage has no effect on any path.",
 			Remedy: "If it has been renamed, give the new name an outage. Then run 'headroom outage end NAME' for the old one.", AllNamed: ifCutShort(orphans),
 		})
 	}

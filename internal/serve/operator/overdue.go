@@ -30,7 +30,7 @@ func overdueProblem(c *v1.GetClusterResponse) edgeProblem {
 	return edgeProblem{
 		has:    func(e *v1.EdgeSummary) bool { return e.Overdue != nil },
 		text:   fmt.Sprintf("Reservations that are past their expiries keep up to %s at these edges", topology.FormatCapacity(topology.RoundCapacity(rate))),
-		cost:   "No stopwatch ran while those edges were down, so each keeps its room for the time that it had left.",
+		cost:   "No stopwatch, or clock that cannot be set, ran while those edges were down. So each reservation keeps its room for the time that it had left when its edge went down.",
 		remedy: fixed("Their callers can release them. Otherwise the last ends by itself at " + until.Format(time.RFC3339) + "."),
 	}
 }

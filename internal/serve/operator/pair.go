@@ -145,7 +145,7 @@ func (s *standing) describePair(p *plan.Plan, id unit.NodeID) *v1.Pair {
 
 var lostPair = edgeProblem{
 	has:  is(v1.Health_HEALTH_UNPAIRED),
-	text: "These edges are not paired with their standbys", cost: "Each runs on one machine, and would stop with it.",
+	text: "These edges are not paired with their standbys", cost: "Each runs on one machine, and would stop with it.", page: lostStandbyPage,
 	remedy: func(names []string) string {
 		return fmt.Sprintf("Power up or reconnect the half that does not lead, and the two pair by themselves. 'headroom status %s' says what is lacking.", target(names, "EDGE"))
 	},

@@ -17,7 +17,9 @@ func findProblems(c *v1.GetClusterResponse, more ...edgeProblem) (problems []*v1
 	dark := silent(c.Edges)
 	for _, s := range c.Stewards {
 		if s.Leader == "" {
-			problems = append(problems, leaderless(s, c, dark))
+			problem := leaderless(s, c, dark)
+			problem.Remedy += noLeaderPage.see()
+			problems = append(problems, problem)
 		}
 	}
 	// A steward without a leader may hold quota for any edge.
@@ -43,7 +45,7 @@ func findProblems(c *v1.GetClusterResponse, more ...edgeProblem) (problems []*v1
 			continue
 		}
 		names = slices.Compact(names) // A draining node may be listed twice.
-		problem := &v1.Problem{Text: kind.text + ": " + placement.SomeOf(names) + ". " + kind.cost, Remedy: kind.remedy(names), Critical: kind.critical, AllNamed: slices.Concat(ifCutShort(names), kind.alsoNamed)}
+		problem := &v1.Problem{Text: kind.text + ": " + placement.SomeOf(names) + ". " + kind.cost, Remedy: kind.remedy(names) + kind.page.see(), Critical: kind.critical, AllNamed: slices.Concat(ifCutShort(names), kind.alsoNamed)}
 		if kind.freezes && !horizon.IsZero() {
 			problem.Text += " " + whenQuotaReturns(short, horizon)
 		}
@@ -134,8 +136,8 @@ func leaderless(s *v1.Steward, c *v1.GetClusterResponse, silent []string) *v1.Pr
 		return placement.SomeOf(nodes)
 	}
 	missing := len(s.Voters)/2 + 1 - (len(s.Voters) - len(s.Dark) - len(s.Lost))
-	refound := fmt.Sprintf("'headroom refound %s' attests that most of its members are gone for good, and starts it afresh.", topology.ShellWord(s.Id))
-	attest := fmt.Sprintf("'headroom attest %s' attests that the waiting members' disks lost nothing and were not cloned, and lets them go on.", attestTarget(c, topology.StewardPrefix, topology.ShellWord(s.Id)))
+	refound := fmt.Sprintf("'headroom refound %s' starts it afresh. Run that only if most of its members are gone for good.", topology.ShellWord(s.Id))
+	attest := fmt.Sprintf("'headroom attest %s' lets the waiting members go on. Run that only if their disks lost nothing and were not cloned.", attestTarget(c, topology.StewardPrefix, topology.ShellWord(s.Id)))
 	const oldCopy = " Never attest an old copy: stop it, and start its original. If too many originals are lost for that"
 	// The replica that named the members may itself have been replaced while it was down.
 	// Even beside steward machines an edge may be a member, until they have taken over or once they are draining.
@@ -155,7 +157,7 @@ func leaderless(s *v1.Steward, c *v1.GetClusterResponse, silent []string) *v1.Pr
 		p.Text += " No node that answers holds a replica of it."
 		p.Remedy = fmt.Sprintf("Power up or reconnect the nodes that may: %s. If their disks are lost, %s", powerUp(others), refound)
 	case s.Forgetful && missing <= 0:
-		p.Text += " Other nodes remember decisions that none of its replicas has, as when disks are put back or cloned."
+		p.Text += " Other nodes remember decisions that none of its replicas has, as when disks are restored from a snapshot or cloned."
 		p.Remedy = refound
 		if away := slices.Concat(s.Dark, others); len(away) > 0 {
 			p.Remedy = fmt.Sprintf("Power up or reconnect %s, which may have them. If that does not help, %s", powerUp(away), refound)
@@ -219,6 +221,7 @@ type edgeProblem struct {
 	has               func(*v1.EdgeSummary) bool
 	text, cost        string
 	remedy            func(names []string) string
+	page              incidentPage
 	alsoNamed         []string // The remedy has only some of these.
 	critical, freezes bool
 	machines          bool // It is about steward machines, and not edges.
@@ -230,14 +233,14 @@ func silentProblems(unsure bool) []edgeProblem {
 	holds := func(e *v1.EdgeSummary) bool { return unsure || e.QuotaKbps > 0 || e.Fenced || e.Awaited }
 	return []edgeProblem{{
 		has:  func(e *v1.EdgeSummary) bool { return dark(e) && holds(e) },
-		text: "These edges are silent", cost: "Their quota is frozen.", critical: true, freezes: true,
+		text: "These edges are silent", cost: "Their quota is frozen.", critical: true, freezes: true, page: deadEdgePage,
 		remedy: func(names []string) string {
-			return fmt.Sprintf("Power up or reconnect them. For one that stays dark, 'headroom fence end %s' attests that its machine is off and that "+
-				"none of its reservations carries traffic, and frees its quota.", edgeTarget(names, "EDGE"))
+			return fmt.Sprintf("Power up or reconnect them. If one stays down, you can free its quota with 'headroom fence end %s'. That ends its reservations, "+
+				"so first make sure that its machine is off and that its traffic has stopped.", edgeTarget(names, "EDGE"))
 		},
 	}, {
 		has:  func(e *v1.EdgeSummary) bool { return dark(e) && !holds(e) },
-		text: "These edges are silent", cost: "No quota is held for them, and their callers cannot reserve.", critical: true,
+		text: "These edges are silent", cost: "No quota is held for them, and their callers cannot reserve.", critical: true, page: deadEdgePage,
 		remedy: fixed("Power up or reconnect them, or remove them with 'headroom retire'."),
 	}, {
 		has:  func(e *v1.EdgeSummary) bool { return e.Health == v1.Health_HEALTH_SILENT && e.Unasked },
@@ -251,15 +254,15 @@ const upgradeRemedy = "Install the same release on every node, and restart those
 var edgeProblems = []edgeProblem{{
 	has:  (*v1.EdgeSummary).GetAwaited,
 	text: "A refounded steward does not know what these edges hold", cost: "Their links grant nothing, and may be above a lowered capacity.", critical: true,
-	remedy: fixed("Start those that are down, and end the fences of those that are fenced or dead with the commands given for them. Otherwise it ends max_ttl plus lease after the refounding."),
+	remedy: fixed("Start those that are down. For those that are fenced or dead, run the 'headroom fence end' that is given for them. If you do nothing, the links grant again once max_ttl plus lease has passed since the refounding."),
 }, {
-	has: is(v1.Health_HEALTH_DISK_STALLED), text: "These edges' disks are not saving, or their logs are full", cost: "They admit nothing new.", critical: true,
+	has: is(v1.Health_HEALTH_DISK_STALLED), text: "These edges' disks are not saving, or their logs are full", cost: "They admit nothing new.", critical: true, page: fullDiskPage,
 	remedy: func(names []string) string {
 		return fmt.Sprintf("'headroom status %s' says which. Free space, raise copy_size, or mend the disk. "+
 			"To replace it, stop the edge cleanly first, and nothing is fenced.", target(names, "EDGE"))
 	},
 }, {
-	has: is(v1.Health_HEALTH_LOG_FULL), text: "These edges' logs have reached copy_size", cost: "They admit nothing new.", critical: true,
+	has: is(v1.Health_HEALTH_LOG_FULL), text: "These edges' logs have reached copy_size", cost: "They admit nothing new.", critical: true, page: fullDiskPage,
 	remedy: func(names []string) string {
 		return fmt.Sprintf("Raise copy_size. 'headroom status %s' says how much it needs.", target(names, "EDGE"))
 	},
@@ -275,7 +278,7 @@ var edgeProblems = []edgeProblem{{
 }, {
 	has:  func(e *v1.EdgeSummary) bool { return e.AloneUntil != nil },
 	text: "These edges have rebooted, and go on alone without their home steward", cost: "They admit only from the quota that they held, and only until its lease ends.", critical: true,
-	remedy: fixed("Give that steward a majority, and the edges a way to it."),
+	remedy: fixed("See that most members of that steward are running, and that these edges can reach them."), page: noLeaderPage,
 }, {
 	has: func(e *v1.EdgeSummary) bool {
 		return e.Health == v1.Health_HEALTH_WAITING && len(e.AwaitedBackups) == 0 && e.AwaitedHome == "" && e.AloneUntil == nil
@@ -333,7 +336,7 @@ func finishRemoval(names []string) string {
 }
 
 // drainRemedy promises no end, because renewals can keep a link overfull for good.
-const drainRemedy = "Renewals of the least important class are refused for as much as is needed, and nothing ends before its expiry. The first of several classes is always renewed. 'headroom link LINK' shows which edges hold it."
+const drainRemedy = "To make room, renewals of the least important class are refused for as much as is needed. Nothing ends before its expiry, and the most important of several classes is always renewed. 'headroom link LINK' shows which edges hold it."
 
 func linkProblems(links []*v1.Link) (problems []*v1.Problem) {
 	var down, over, limited, full []string

@@ -113,7 +113,7 @@ func (o overview) cutOffProblem() *v1.Problem {
 		Text: fmt.Sprintf("%s is cut off: %d of the %d %s that it asked do not answer it. They may be healthy, so this view says nothing of them. %s",
 			o.SeenFrom, len(r.unreached), r.asked, kind, stewards),
 		Remedy: fmt.Sprintf("Look from one of them, as with 'headroom status --edge %s', and mend the network. If they are down, power them up. "+
-			"If they are gone for good, see docs/operating/incidents/no-leader.md.", o.elsewhere()[0].Id),
+			"If they are gone for good, see %s.", o.elsewhere()[0].Id, noLeaderPage),
 		Critical: true, AllNamed: ifCutShort(leaderless),
 	}
 }

@@ -75,7 +75,7 @@ func strandedProblem(c *v1.GetClusterResponse) edgeProblem {
 	}
 	return edgeProblem{
 		has: has, text: text + " at these edges", critical: true,
-		cost:   "What is stranded is not booked where its traffic now flows, and its session ends unless room comes.",
+		cost:   "A stranded reservation has no room on the links that its traffic now takes. Its session ends unless room comes free.",
 		remedy: fixed("'headroom list --stranded' names them. Mend the link, make room on their paths' new links, or have their callers lower or release them."),
 	}
 }

@@ -12,7 +12,7 @@ func trialProblems(p *plan.Plan) []*v1.Problem {
 	}
 	return []*v1.Problem{{
 		Text:     topology.TrialWarning(p.Trial),
-		Remedy:   "When only what ought to be refused is refused, take enforce: false out of the topology, and run 'headroom apply'.",
+		Remedy:   "Once you agree with what it would refuse, take enforce: false out of the topology, and run 'headroom apply'.",
 		AllNamed: ifCutShort(p.Trial.Edges),
 	}}
 }
