@@ -56,6 +56,7 @@ func (t Trial) Lanes() int {
 
 // A collection of the load's heap slows it for a tenth of a second or more, which would count as the
 // edges' latency. So garbage is collected a while after each repair, in time that is not settled.
+// Repairs in quick succession share one collection, since each takes all cores from the nodes that are starting.
 const (
 	collectAfter = time.Second
 	heapLimit    = 2 << 30
@@ -144,7 +145,7 @@ func (t Trial) Run(ctx context.Context, binary, dir string, seed uint64) (*histo
 	if err != nil {
 		return nil, errors.Join(err, c.stop())
 	}
-	s := &stage{ctx: ctx, cluster: c, Load: load, network: network, plan: network, seed: seed}
+	s := &stage{ctx: ctx, cluster: c, Load: load, network: network, plan: network, seed: seed, collector: time.AfterFunc(history.Never, runtime.GC)}
 	if t.keeps {
 		load.Keep()
 	}
@@ -191,6 +192,7 @@ type stage struct {
 	seed      uint64
 	stormy    bool // random faults overlap the commands
 	exporters []*exporter
+	collector *time.Timer
 
 	mu  sync.Mutex
 	err error
@@ -238,7 +240,7 @@ func (s *stage) record(f history.Fault, harm, meanwhile, repair func()) {
 	repair()
 	f.Ended = s.Now()
 	s.NoteFault(f)
-	time.AfterFunc(collectAfter, runtime.GC)
+	s.collector.Reset(collectAfter)
 }
 
 func (s *stage) kill(target string, seconds float64) {
