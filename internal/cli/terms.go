@@ -118,9 +118,9 @@ func whyRejected(r *v1.Rejection) string {
 // classLimitInWords is for a rejection in which a class's limit stood in the way, and not the whole link.
 func classLimitInWords(r *v1.Rejection, why string) string {
 	if r.Reason == v1.Reason_REASON_LINK_FULL {
-		return "class " + printable(r.Class) + " has too little left of its share of the link, which up_to sets"
+		return "the request would exceed the limit of class " + printable(r.Class) + ", which may use only a share of the link (its up_to)"
 	}
-	return why + ", within the share that class " + printable(r.Class) + " may use"
+	return why + ", under the limit of class " + printable(r.Class)
 }
 
 // decide puts a Reserve, a Modify or an Extend to the edge that the command line names, and prints
