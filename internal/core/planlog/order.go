@@ -13,7 +13,7 @@ import (
 // Reading a large order would hold up a member's step for up to a second, and cost it the stewards that it leads. The leader has
 // the plan from its proposal, and spreads it as usual. So the other members read it only if that fails. See journal/ten-thousand-edges.md.
 const (
-	largeOrder    = 1 << 20 // Reading so many bytes takes about 50 ms.
+	largeOrder    = 256 << 10 // Reading so many bytes takes about 20 ms.
 	orderPatience = 3 * time.Second
 )
 

@@ -10,7 +10,7 @@ import (
 
 // largePlan is the size past which a plan takes so long to decode that the one reader of all connections would miss heartbeats.
 // It is more than a frame holds, so such a body has been put together from pieces, in a buffer that is not used again.
-const largePlan = 1 << 20
+const largePlan = 256 << 10
 
 // largePlans decodes one at a time, since each takes several times its bytes. Several peers usually send the same one together.
 type largePlans struct {

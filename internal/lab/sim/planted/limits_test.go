@@ -41,6 +41,7 @@ var limits = []struct {
 	{"steward/leader.go", "maxEntryOps", 4},
 	{"planlog/planlog.go", "OutlineFrom", 1},
 	{"planlog/planlog.go", "wholeEvery", 3},
+	{"planlog/order.go", "largeOrder", 1},
 	{"replica/store.go", "compactAfter", 2000},
 	{"replica/store.go", "keptEntries", 4},
 	{"replica/group.go", "maxAppendBytes", 400},
