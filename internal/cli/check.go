@@ -116,15 +116,15 @@ func checkInput(path string, largest unit.Kbps, memory int64, rate topology.Rese
 	if err != nil {
 		return checkResult{Problems: checkProblems(path, err)}, err
 	}
-	neediest, needs := placement.Neediest(t)
-	if err := placement.CheckMemory(neediest, needs, memory); err != nil {
+	needs := placement.NeedsOf(t)
+	if err := placement.CheckMemory(needs.Neediest, needs.Most, memory); err != nil {
 		err = fmt.Errorf("%w. If it has more, say so with --memory", err)
 		return checkResult{Problems: checkProblems(path, err)}, err
 	}
 	s := &checkSummary{Edges: len(t.Edges), Regions: len(t.Regions()), Links: len(t.Links), Thin: []checkThin{}}
 	s.Rate = cmp.Or(rate, topology.UsualRate*topology.ReserveRate(len(t.Edges)))
 	s.Stewards, s.Advised = len(t.Stewards), topology.StewardMachinesFor(len(t.Edges), s.Rate/topology.ReserveRate(len(t.Edges)))
-	s.Neediest, s.Memory, s.spread = neediest.Name, placement.MiB(needs), spreadAdvice(t)+takeoverAdvice(t)
+	s.Neediest, s.Memory, s.spread = needs.Neediest.Name, placement.MiB(needs.Most), spreadAdvice(t)+takeoverAdvice(t)+changeAdvice(needs)
 	s.freeze, s.Trial = freezeAdvice(t), topology.TrialWarning(t.Trial)
 	s.naming = t.CheckNewNames(nil)
 	for _, e := range t.Edges {

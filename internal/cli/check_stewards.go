@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 
+	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
 )
@@ -24,6 +25,15 @@ func (s *checkSummary) printStewards(out io.Writer) {
 	if s.Memory > ordinaryMiB {
 		fmt.Fprintf(out, "%s needs about %d MiB before it holds any reservation, which is the most of any node.\n", s.Neediest, s.Memory)
 	}
+}
+
+// changeAdvice returns a line about the memory that a large change takes, or nothing if an ordinary node has room for it.
+func changeAdvice(needs placement.Needs) string {
+	if placement.MiB(needs.EdgeChange+plan.ProgramMemory) <= ordinaryMiB {
+		return ""
+	}
+	return fmt.Sprintf("A change that reroutes much of this network briefly takes about %d MiB more at each edge, and %d MiB more at the nodes that order changes.\n",
+		placement.MiB(needs.EdgeChange), placement.MiB(needs.ArbiterChange))
 }
 
 // spreadAdvice returns a line about the one fault that can stop a steward, or nothing.

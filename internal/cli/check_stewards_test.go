@@ -49,6 +49,19 @@ func TestCheckRefusesWhatDoesNotFitInMemory(t *testing.T) {
 	}
 }
 
+func TestCheckSaysWhatALargeChangeTakes(t *testing.T) {
+	var paths strings.Builder
+	for i := range 20 {
+		fmt.Fprintf(&paths, "%s%d: [l0], ", strings.Repeat("p", 50), i)
+	}
+	for edges, warns := range map[int]bool{100: false, 1000: true} {
+		out, errs, code := runCheck(t, strings.ReplaceAll(fleetText(edges, ""), "paths: {", "paths: {"+paths.String()))
+		if code != 0 || strings.Contains(out, "MiB more at each edge") != warns {
+			t.Errorf("with %d edges, exit %d:\n%s%s", edges, code, out, errs)
+		}
+	}
+}
+
 func TestCheckAdvisesMachinesForTheExpectedRate(t *testing.T) {
 	for rate, want := range map[string]int{"0": 16, "100000": 16, "50000": 13, "800000": 32, "1": 8} {
 		if out, errs, code := runCheck(t, fleetText(400, ""), "--rate", rate); code != 0 || !strings.Contains(out, fmt.Sprintf("List %d machines", want)) {

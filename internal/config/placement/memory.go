@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"headroom/internal/config/topology"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 )
 
@@ -20,9 +21,20 @@ func CheckMemory(n *plan.Node, needs, has int64) error {
 		n.Kind(), n.Name, MiB(needs), has>>20)
 }
 
-// Neediest returns the node of a new cluster that needs most memory before it holds any reservation, and how
-// many bytes. Placing the stewards would take many seconds in a large network, so it takes them to be spread evenly.
-func Neediest(t *topology.Topology) (node *plan.Node, bytes int64) {
+// Needs is the memory, in bytes, that a new cluster's nodes need before they hold any reservation.
+type Needs struct {
+	Neediest *plan.Node
+	Most     int64 // That node needs this.
+
+	// A change that is sent as a whole plan takes so much more for a while, at an edge and at a member of the Arbiter.
+	EdgeChange, ArbiterChange int64
+}
+
+// Such a change was measured to take so many times the encoded plan, with its garbage. See journal/ten-thousand-edges.md.
+const edgeChangeFactor, arbiterChangeFactor = 35, 75
+
+// NeedsOf takes the stewards to be spread evenly, since placing them would take many seconds in a large network.
+func NeedsOf(t *topology.Topology) Needs {
 	d := newDraft(&plan.Plan{Features: plan.SupportedFeatures})
 	if err := d.follow(t); err != nil {
 		panic(err) // As in Found.
@@ -35,6 +47,6 @@ func Neediest(t *topology.Topology) (node *plan.Node, bytes int64) {
 	for _, id := range hosts {
 		needs[id] += each
 	}
-	bytes = slices.Max(needs)
-	return &p.Nodes[slices.Index(needs, bytes)], bytes
+	most, encoded := slices.Max(needs), int64(len(codec.Marshal(p)))
+	return Needs{&p.Nodes[slices.Index(needs, most)], most, edgeChangeFactor * encoded, arbiterChangeFactor * encoded}
 }
