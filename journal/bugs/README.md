@@ -786,6 +786,7 @@ A story is listed once, under the subject of its title.
 - [Expired sessions crashed the race detector](expired-sessions-crashed-the-race-detector.md)
 - [In `headroom up`, a slow clean stop held up every other fault](a-slow-stop-held-up-other-faults.md)
 - [The audit counted an id as live between two of its uses](a-starved-load-reused-its-ids.md)
+- [The checker believed a deposed leader that the edge was still paired](a-deposed-leader-passed-for-paired.md)
 - [The checker called two rightful breaks needless](two-breaks-that-were-called-needless.md)
 - [The checker saw only part of a new limit's quota](the-checker-halved-a-new-limits-quota.md)
 - [The checker took an old disk's lone run for a part of a backup's copy](an-old-disks-lone-run-ranked-inside-a-copy.md)

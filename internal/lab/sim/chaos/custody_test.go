@@ -58,3 +58,33 @@ func TestCustodyJudgesByTheDisks(t *testing.T) {
 		})
 	}
 }
+
+// Once the other half has taken over, the edge is unpaired, whatever the old leader still believes.
+func TestABreakMayPassOverOnlyAHalfThatHasBeenLeftBehind(t *testing.T) {
+	seed := uint64(0)
+	for !HasPairs(seed) || drawFocus(randOf(seed)) != trusted {
+		seed++
+	}
+	for _, takesOver := range []bool{false, true} {
+		run := newTrial(seed, nil)
+		run.first = run.Plan()
+		v := run.Play(func() {
+			run.enrol(run.Machines, 0)
+			run.awaitOrder()
+			leader, other, _ := run.pairOf(0)
+			if takesOver {
+				leader.Pause()
+				if !run.Await(patience, poll, func() bool { return run.Check.View(other).Ready }) {
+					run.Check.Fail(check.Stuck, "there is no takeover")
+				}
+				leader.Unplugged = true
+				leader.Resume()
+				run.custody.stepped(leader)
+			}
+			run.custody.checkOtherHalf(&start{process: processOn(other)}, new(view.Edge))
+		})
+		if (v == nil) != takesOver || v != nil && v.Name != check.WorseLog {
+			t.Errorf("after a takeover: %v; an empty log gives %v", takesOver, v)
+		}
+	}
+}

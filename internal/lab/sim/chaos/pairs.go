@@ -489,6 +489,9 @@ func (c *custody) checkMirrored(m *world.Machine, shown *view.Edge) {
 // checkOtherHalf fails a break that undoes what a paired leader has confirmed, while the other half's disk still has that.
 func (c *custody) checkOtherHalf(s *start, shown *view.Edge) {
 	e := c.of(s.on.ID)
+	if c.checkedInSince(s.on.ID, e.pairedTo.Number) { // That run was unpaired, though the old leader may have stepped on after it.
+		return
+	}
 	for _, other := range c.cluster.Halves(s.on.ID) {
 		has := e.ownLog(other)
 		answers := !slices.Contains(s.harmed, other.ID) && !c.cluster.Check.Insisting(s.on)
@@ -496,4 +499,11 @@ func (c *custody) checkOtherHalf(s *start, shown *view.Edge) {
 			c.cluster.Check.Fail(check.WorseLog, "%v starts from %+v, though it was paired with %v, which has %+v", s.on, shown.From, other, has)
 		}
 	}
+}
+
+// checkedInSince reports whether the home of a node's edge has checked in a later run.
+func (c *custody) checkedInSince(id unit.NodeID, run unit.RunNumber) bool {
+	p := c.cluster.Plan()
+	home, has := p.Home(p.EdgeOf(id))
+	return has && slices.ContainsFunc(c.cluster.Check.Ledger(home).Edges, func(s view.Standing) bool { return s.Node == p.EdgeOf(id) && s.Heard.Number > run })
 }
