@@ -65,6 +65,7 @@ func (w *wire) Write(b []byte) (done int, _ error) {
 // method is what a request's headers ask for.
 type method struct {
 	json, stream bool
+	held         bool // The Go client asks who leads a pair, and an edge without a standby leaves that open.
 	op           operation
 }
 
@@ -133,6 +134,7 @@ func (c *conn) beginHTTP2() {
 		switch f.Name {
 		case ":path":
 			c.next.op, c.next.stream = operationAt(f.Value), strings.HasSuffix(f.Value, "/BatchStream")
+			c.next.held = strings.HasSuffix(f.Value, "/GetLead")
 		case "content-type":
 			c.next.json = f.Value == "application/json"
 		}
@@ -174,6 +176,7 @@ func (c *conn) takeData(id uint32, data []byte) {
 		c.frame(http2.FrameWindowUpdate, 0, id, bigEndian.AppendUint32(nil, window))
 	}
 	switch {
+	case call.held:
 	case call.stream:
 		c.takeBatches(id, data)
 		return
