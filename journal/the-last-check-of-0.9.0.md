@@ -1,0 +1,60 @@
+# The last check of 0.9.0
+
+A model tester that had written none of the code brought [the audit](../verify/audit/README.md) up to date, and ran its trials. The audit records what clients send and get back while real nodes fail under load, and judges only that record.
+It had never passed whole on a release. Its last run had 29 wrong answers, one false reject, and 61 of 76 trials over 5 ms.
+
+## What is promised, and how it is checked
+
+The audit's [table of checks](../verify/audit/README.md#the-checks) is the list of promises, and ends with what it leaves out. The tester compared it with the guarantees, with the pages of each new feature, and with the list that was made for 0.7.0.
+The five promises and the recovery of a node were covered. These were not, or only in part.
+
+| Promise | What the audit lacked | How it is checked now |
+| --- | --- | --- |
+| A `wait` is kept, and the topology's is skipped only past 95%. | The rule predated the selective wait. A second choice that was taken early was never judged. | Each early answer is held to the fill of its links, as the clients' record gives it. |
+| One half of a pair may be lost, and nothing else is. | No takeover met `Ensure`, hints, a trial, an outage or a new certificate. | `pair-night` has them all, under every other check. |
+| A pair does not go on alone. | The judge allowed it after 2 s. | Both halves lose power in a cut, and must stay silent until it ends. |
+| `Ensure` keeps the latest wish, and is decided like any request. | Its order was judged. It could go unanswered, be rejected beside room or be slow. | It is held to promises 3 and 5, and must be answered. |
+| A hint takes nothing. | It was checked, but never beside a takeover or a reboot in a cut. | `pair-night` and `alone-boxes` send hints. |
+| A trial changes only a flag. | It was checked, but never across a takeover. | `pair-night` has one. What the gate, Rx and sessions do with advice is left to their own tests. |
+| Room is kept for a planned outage. | The same. | Every leader of a pair dies while the room is kept. |
+| Room is kept for an edge that has not heard of an outage. | Nothing checked it, since a reservation that may be moving counted on neither route. | Each new admit on the detour must fit beside that edge's traffic. |
+| `cert renew` costs nothing. | No standby was renewed. | Each half must get its file, and then lead with it. |
+| A trusted edge that reboots in a cut goes on alone, within its lease. | Nothing was judged past the lease. After a clean reboot the judge wanted silence, against the manual, and no trial had one. The rules had no tests. | `alone-boxes` has both. Anything that is confirmed past the lease is a wrong answer. |
+
+Each new rule has records written by hand that just pass and just fail. The rule for detours also caught a build that keeps no room, which put 8.25 Gbps on a link that may hold 7.2. The real build passed every new rule for a right answer at the first try.
+
+## The waits were rightly skipped
+
+All 29 wrong answers were calls that were told at once that quota was on its way, under the topology's `wait`. Only one of that run's records was left, so the six trials were run again.
+The seven records had 28 such answers in settled time. **Each was on a link that held 97.3% to 99.1% of its class's limit,** counted from the clients' own calls. So the product kept to its manual, and the rule was out of date.
+
+The new rule excuses only the topology's wait, and only if a link of the route was past 95% within the second for which an edge may go by its steward's word. A call's own wait is held to the old rule.
+
+The selective wait does take back a sentence of 0.8.0's manual, by which the topology's wait was the same as a call's own. A program that follows that manual still works, since it had to handle the same rejection at the end of a wait.
+But a caller that never retries now loses some admits between 95% and 100%, and one with options may get a lower one. The changelog named the rejection, and now names the lower option too.
+
+## Most slow answers were the audit's own doing
+
+The five first trials with standbys had a p99 of 28 to 74 ms, where a pair [measures](where-a-paired-answer-waits.md) 2 to 4.5. There were three causes, and none is in the product.
+
+| Cause | How it showed | Change |
+| --- | --- | --- |
+| Seven trials ran at once, and the seven heaviest came first. | `trusted-sites` alone keeps 6.5 cores busy, so seven such ask for more than 32. A bare synced write in memory had a p99 of 9.5 ms beside them. | The cores are parted into lanes, and a heavy trial takes two. |
+| Go's collector takes every idle core, in each load and in the judge. | This is inferred. Slow answers came in single seconds, on all nine edges at once. | Each trial is run and judged on its own lane's cores. |
+| The load collected its garbage a second after every repair. | `trusted-sites` made 59 collections, which took 16 s of CPU. | Repairs in quick succession share one. It makes 5, in 2 s. |
+
+No limit, load, fault or seed was changed. Calls through a gateway are still held to 5 ms, which is more than is promised.
+
+**The stall.** `trusted-sites` had once had a call that took over a second through a gateway. That record was gone. My first guess was a gateway that is slow to find the new leader, but in two records no call through one waited longer than a takeover.
+A stall came in one of five further runs on a busy machine, and in each of four that ran two at a time on eight cores. In the one that I traced, all nine edges were slow together, with and without a gateway or a standby. The bare write took up to 330 ms, and the load sent its calls up to 600 ms late.
+So that one was a starved machine. The first was probably the same, which cannot be shown.
+
+## What still stands between the audit and a pass
+
+**A whole run cannot exit with 0.** `outages` kills most of a steward's members beside a dead edge, and that edge's quota then returns 12 s late. The guarantees state that limit, and counting the downtime [was tried and undone](where-the-manual-disagreed.md). So the best result is 4.
+
+**Promise 5 is sometimes missed just below 95%.** The record of the false reject in `tenants` was gone too. Its log shows that it came in a second when answers took up to 33 ms, and that trial's full link spends much of its time between 90% and 95%. One in `pair-night` could be traced, and had no stall.
+The link was 94.5% full, and had been over 95% within the last 100 ms. A quiet edge admitted 20.75 Mbps, and was asked for 19.75 more after 17 ms, before it had been refilled.
+That is the [clump](../docs/concepts/false-rejects.md) that the manual describes, at its smallest, and it is not fixed. More slack for quiet edges must come from busy ones, and there was no time to measure that trade.
+
+The audit allows 10 in a million, but judges each trial by itself, so one in its 20,000 requests fails it. Counting over the whole run would pass these, and also 14 in one trial, so the rule stays.
