@@ -74,6 +74,7 @@ A story is listed once, under the subject of its title.
 - [The Python example releases another's reservation, and outlives its own](example-releases-anothers.md)
 - [The Release of an overdue holder was acknowledged and not recorded](the-release-of-an-overdue-holder-was-dropped.md)
 - [Two mistakes about a request's options](options-misread.md)
+- [curl dropped early refusals](curl-dropped-early-refusals.md)
 
 ## Sharing a link
 

@@ -44,7 +44,9 @@ type Call struct {
 	counted   int    // This is its part of the connection's holding.
 	stalls    int    // It was waiting for its client at this many looks in a row.
 
-	begun    bool          // The response's headers have gone.
+	begun    bool          // The response's headers have gone, or are in head.
+	head     []string      // These headers of a web call have yet to go, as names and values in turn.
+	hurried  bool          // The response no longer waits for the end of the request.
 	pending  *bytes.Buffer // This data waits for a window.
 	queued   int           // This was the size of pending before any of it went.
 	credit   int64         // This is the client's window for the call, less peerCallWindow.
@@ -121,7 +123,15 @@ func (c *Call) finish(outcome error) {
 // push sends as much of the response as the client's windows allow.
 func (c *Call) push() {
 	defer c.recount()
+	if c.answerWaits() {
+		c.tighten()
+		return
+	}
 	conn, ended := c.conn, false
+	if c.head != nil {
+		conn.writeHeaders(c.id, false, c.head...)
+		c.head = nil
+	}
 	for c.pending != nil {
 		own := conn.peerCallWindow + c.credit
 		n := min(int64(c.pending.Len()), frameBytes, own, conn.allowance())
@@ -157,6 +167,23 @@ func (c *Call) push() {
 	}
 }
 
+// answerWaits reports whether a whole response stays back until the request has ended. RFC 9113 (8.1) lets it go first, but
+// curl 7.88 then drops it or hangs. It waits only for a stated length that fits the client's window, and holds just what
+// it would for a client that did not read. See journal/bugs/curl-dropped-early-refusals.md.
+func (c *Call) answerWaits() bool {
+	if c.requested || !c.finished || c.grpc || c.requests || c.hurried || c.begun && c.head == nil {
+		return false
+	}
+	return c.expected >= 0 && c.expected <= int64(c.conn.callWindow()-c.unpaid) && c.conn.held.Check() == nil
+}
+
+// hurry sends a response that is waiting for the end of the request, and keeps a later one from waiting.
+func (c *Call) hurry() {
+	if c.hurried = true; c.finished {
+		c.push()
+	}
+}
+
 func (c *Call) writeEnd() {
 	switch {
 	case !c.web:
@@ -189,7 +216,7 @@ func (c *Call) forget() {
 		conn.starved.Remove(c.starving)
 	}
 	freeBuffer(c.pending)
-	c.gone, c.pending, c.partial, c.starving = true, nil, nil, nil
+	c.gone, c.head, c.pending, c.partial, c.starving = true, nil, nil, nil, nil
 	if c.stream != nil {
 		c.stream.end()
 	}

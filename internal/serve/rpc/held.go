@@ -77,6 +77,9 @@ func (o *output) countOutgoing(change int) {
 // what they hold is not held for ever. A stream may wait for its reader only until its handler returns.
 func (c *conn) endStalled() {
 	for _, call := range c.calls {
+		if call.stalls > 0 {
+			call.hurry()
+		}
 		awaitsRequest, awaitsReader := !call.requested && !call.requests, call.pending != nil && (!call.responses || call.finished)
 		if !awaitsRequest && !awaitsReader {
 			call.stalls = 0
@@ -105,7 +108,7 @@ func (c *Call) take(bytes int) error {
 
 // tighten keeps a small response that has to wait from tying up a large buffer of the pool.
 func (c *Call) tighten() {
-	if roomy := c.pending; roomy.Cap() > 2*c.queued+callBytes {
+	if roomy := c.pending; roomy != nil && roomy.Cap() > 2*c.queued+callBytes {
 		c.pending = bytes.NewBuffer(bytes.Clone(roomy.Bytes()))
 		freeBuffer(roomy)
 	}

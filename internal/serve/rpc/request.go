@@ -198,6 +198,7 @@ func (c *Call) receive(p part) ([]byte, error) {
 	switch {
 	case c.finished: // its client may not read the response until it has sent everything
 		c.consume(len(b))
+		c.push()
 		return nil, nil
 	case c.stream != nil:
 		c.stream.arrive(b)

@@ -106,6 +106,7 @@ func CutOff(ctx context.Context, outcome error) {
 	}
 	call := s.call
 	call.conn.locked(func() {
+		call.hurry()
 		if call.finish(outcome); !call.gone {
 			call.conn.reset(call.id, http2.ErrCodeCancel)
 		}

@@ -197,8 +197,7 @@ func (w *responseWriter) handOver(c *Call, last bool) {
 		c.trailers, w.head = w.head, nil
 	}
 	if w.head != nil {
-		c.begun = true
-		c.conn.writeHeaders(c.id, false, w.head...)
+		c.begun, c.head = true, w.head
 	}
 	if w.data != nil {
 		c.queue(w.data)
@@ -229,8 +228,7 @@ func (c *Call) failWeb(err error) {
 	case s.Code() == codes.InvalidArgument:
 		httpStatus = http.StatusBadRequest
 	}
-	c.begun = true
-	c.conn.writeHeaders(c.id, false, ":status", strconv.Itoa(httpStatus), "content-type", "application/json")
+	c.begun, c.head = true, []string{":status", strconv.Itoa(httpStatus), "content-type", "application/json"}
 	body := newBuffer()
 	body.Write(message.ErrorJSON(err))
 	c.queue(body)

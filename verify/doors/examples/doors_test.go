@@ -11,7 +11,6 @@ import (
 const oneEdge = `$(jq -r '.edges[0].api' headroom-data/cluster.json)`
 
 // The edges are on loopback, so the gateway finds the one that is named, and then refuses as the page says.
-// Over HTTP/2, curl 7.88 can drop so early a refusal, which the guide warns of.
 func TestTheGatewaysThreeFiles(t *testing.T) {
 	t.Parallel()
 	s, address := up(t, ""), rig.FreeAddress(t)
@@ -20,7 +19,7 @@ func TestTheGatewaysThreeFiles(t *testing.T) {
 	here := strings.NewReplacer("https://10.0.0.1:7101,https://10.0.1.1:7101", oneEdge, "gateway.example.net", host)
 	s.run(here.Replace(blocks(t, "coding/gateway.md", "sh", 1)[0]))
 	s.start(`. gateway.env; headroom gateway --dir none --api "$SEEDS" --credential gateway.json --cert gateway.pem --listen ` + address).AwaitOutput("serving")
-	s.run(`curl -sS --http1.1 --noproxy '*' --cacert headroom-data/ca.crt -H "Authorization: Bearer $(cat headroom-data/client.token)" -H 'Headroom-Edge: edge-002' \
+	s.run(`curl -sS --noproxy '*' --cacert headroom-data/ca.crt -H "Authorization: Bearer $(cat headroom-data/client.token)" -H 'Headroom-Edge: edge-002' \
 		--json '{"id":"a","path":"iptv","kbps":64,"ttl":"9s","wait":"2s"}' https://`+address+`/headroom.v1.AdmissionService/Reserve`, "the node is on loopback")
 }
 
