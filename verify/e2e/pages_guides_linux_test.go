@@ -40,14 +40,17 @@ func deploysWithTLS(r *reader) {
 	r.standIn("chown", "systemctl")
 	r.save("network.yaml", r.block("max_ttl"))
 	r.runs("headroom init")
-	for _, edge := range []string{"edge-001", "edge-002", "edge-003"} {
+	edges := []string{"edge-001", "edge-002", "edge-003"}
+	for _, edge := range edges {
 		state := r.t.TempDir()
 		r.sees("cp -R prod/nodes/" + edge + " edge-001")
 		r.swaps = []string{"/var/lib/headroom", state}
 		r.runs("mv -T", "systemctl enable --now headroom")
 		r.starts("headroom edge --dir " + state)
 	}
-	r.isDone()
+	for _, edge := range edges { // Each keeps its last view for a moment, and the page's command may ask any of them.
+		r.sees("headroom status --dir prod --edge "+edge, allWell)
+	}
 	r.runs("curl", allWell, `"kbps":8000`)
 }
 
