@@ -1,3 +1,3 @@
-// Package known shows some of docs/known-issues.md and docs/concepts/limits.md on real processes. Its tests are
-// expected failures: one fails if its bug has gone, or if its run proved nothing.
+// Package known holds docs/known-issues.md and docs/concepts/limits.md to the tests that they name, and shows some of their
+// entries on real processes. Those tests are expected failures: one fails if its problem has gone, or shows without its trigger.
 package known

@@ -1,90 +1,71 @@
 package known
 
 import (
-	"bytes"
-	"context"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"slices"
-	"syscall"
+	"errors"
+	"fmt"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/client"
+	"headroom/verify/doors/rig"
 )
 
-const (
-	root   = "../.."
-	shared = "../shared/bugs" // It lies beside the checkout, and has the rigs that every case uses.
-	hung   = 5 * time.Minute
-)
+func TestMain(m *testing.M) { rig.Main(m) }
 
-// outcome is a case's exit status.
-type outcome int
+const sessionKbps = 10_000
 
-const (
-	held outcome = iota
-	showed
-	unproven
-)
-
-// certain lists the cases whose bug takes no race and no timing. If one of the others holds, that is only logged.
-var certain = []string{
-	"kb1-power-loss-ends-sessions", "power-loss-with-class-limit", "trusted-disk-goes-back-in-a-cut",
+// edge is the caller of one edge. All its sessions have one rate, and are on the path p.
+type edge struct {
+	t      *testing.T
+	client *client.Client
+	class  string
+	ttl    time.Duration
+	asked  int
 }
 
-// scriptOf finds a case, which takes the program's path and makes its own namespaces.
-func scriptOf(t *testing.T, name string) string {
-	t.Helper()
-	for _, folder := range []string{"verify/known/cases", shared + "/*"} {
-		pattern, err := filepath.Abs(filepath.Join(root, folder, name+".py"))
-		if found, _ := filepath.Glob(pattern); err == nil && len(found) > 0 {
-			return found[0]
+func callerOf(t *testing.T, c *rig.Cluster, name string, ttl time.Duration) *edge {
+	return &edge{t: t, client: c.Client(name), ttl: ttl}
+}
+
+// reserve makes one try for a new session.
+func (e *edge) reserve() (id string, _ error) {
+	e.asked++
+	id = fmt.Sprint("session-", e.asked)
+	answer, err := e.client.Admission.Reserve(e.t.Context(), &v1.ReserveRequest{
+		Id: id, Path: "p", Kbps: sessionKbps, Class: e.class, Ttl: durationpb.New(e.ttl), Wait: durationpb.New(200 * time.Millisecond),
+	})
+	return id, errors.Join(err, rig.Unless(answer.GetAdmitted() != nil, "the answer is %v", answer))
+}
+
+func (e *edge) open(sessions int) []string {
+	e.t.Helper()
+	ids := make([]string, sessions)
+	for i := range ids {
+		rig.Eventually(e.t, func() (err error) { ids[i], err = e.reserve(); return err })
+	}
+	return ids
+}
+
+// reads counts the sessions for which Get gives a code.
+func (e *edge) reads(code codes.Code, ids []string) (count int) {
+	for _, id := range ids {
+		if _, err := e.client.Admission.Get(e.t.Context(), &v1.GetRequest{Id: id}); status.Code(err) == code {
+			count++
 		}
 	}
-	t.Fatalf("%s names %s, but there is no such case", eitherPage, name)
-	return ""
+	return count
 }
 
-func runCase(t *testing.T, script, program string) outcome {
-	ctx, cancel := context.WithTimeout(t.Context(), hung)
-	defer cancel()
-	run := exec.CommandContext(ctx, "python3", "-B", script, program)
-	run.Dir, run.WaitDelay, run.SysProcAttr = root, time.Second, &syscall.SysProcAttr{Setpgid: true}
-	run.Cancel = func() error { return syscall.Kill(-run.Process.Pid, syscall.SIGKILL) }
-	out, err := run.CombinedOutput()
-	if run.ProcessState == nil {
-		t.Fatal(err)
-	}
-	t.Logf("%v:\n%s", run.ProcessState, out)
-	if bytes.Contains(out, []byte("Traceback")) && !bytes.Contains(out, []byte("VIOLATION")) { // Python exits with 1 for its own errors too.
-		return unproven
-	}
-	return outcome(run.ProcessState.ExitCode())
-}
-
-// Each case is expected to fail.
-func TestKnownIssuesStillShow(t *testing.T) {
-	if _, err := os.Stat(filepath.Join(root, shared)); err != nil || os.Geteuid() != 0 {
-		t.Skipf("these need root, and the scripts in %s", shared)
-	}
-	program := filepath.Join(t.TempDir(), "headroom")
-	build := exec.CommandContext(t.Context(), "go", "build", "-o", program, "headroom/cmd/headroom")
-	build.Env = append(os.Environ(), "CGO_ENABLED=0")
-	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	for _, name := range slices.DeleteFunc(listedTests(t), isGoTest) {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			switch last := runCase(t, scriptOf(t, name), program); {
-			case last == showed:
-			case !slices.Contains(certain, name):
-				t.Skip("the bug did not show in this run")
-			case last == held:
-				t.Errorf("the bug has gone, so take it out of %s", eitherPage)
-			default:
-				t.Error("the run proved nothing")
-			}
-		})
-	}
+func awaitReady(t *testing.T, c *rig.Cluster, name string) {
+	t.Helper()
+	edge := c.Client(name)
+	rig.Eventually(t, func() error {
+		state, err := edge.Status.GetEdge(t.Context(), &v1.GetEdgeRequest{})
+		return errors.Join(err, rig.Unless(state.GetReady(), "%s is not ready", name))
+	})
 }

@@ -10,6 +10,7 @@ import (
 )
 
 const (
+	root       = "../.."
 	bugsPage   = "docs/known-issues.md"
 	limitsPage = "docs/concepts/limits.md"
 	eitherPage = bugsPage + " or " + limitsPage
@@ -91,17 +92,15 @@ func listedTests(t *testing.T) []string {
 	return slices.Concat(testsOfBugs(t), testsOfLimits(t))
 }
 
-func isGoTest(name string) bool { return !strings.Contains(name, "-") }
-
 func TestThePagesListExactlyTheIssuesThatTestsShow(t *testing.T) {
 	listed, shown := listedTests(t), shownIssues(t)
-	for _, name := range slices.Concat(shown, certain) {
+	for _, name := range shown {
 		if !slices.Contains(listed, name) {
 			t.Errorf("%s must name %s", eitherPage, name)
 		}
 	}
 	for _, name := range listed {
-		if isGoTest(name) && !slices.Contains(shown, name) {
+		if !slices.Contains(shown, name) {
 			t.Errorf("%s names %s, but there is no such test", eitherPage, name)
 		}
 	}

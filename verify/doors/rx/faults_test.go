@@ -49,9 +49,9 @@ func (p peer) gets(code uint32, request *diam.Message) {
 	rig.Check(p.t, p.tries(code, request))
 }
 
-func (p peer) soonGets(code uint32, request func() *diam.Message) {
+func (p peer) soonSucceeds(request func() *diam.Message) {
 	p.t.Helper()
-	rig.Eventually(p.t, func() error { return p.tries(code, request()) })
+	rig.Eventually(p.t, func() error { return p.tries(diam.Success, request()) })
 }
 
 func (p peer) tries(code uint32, request *diam.Message) error {

@@ -59,7 +59,7 @@ func TestALostDiskEndsOnlyTheCallsThatItLeavesUncovered(t *testing.T) {
 	p.agreesToAbort()
 	n.holds("down=80 up=80")
 	g.counts(`aborts_total{cause="lost"} 2`)
-	p.soonGets(diam.Success, func() *diam.Message { return p.AAR("untouched", rxpeer.Media(2, 500, 500)) })
+	p.soonSucceeds(func() *diam.Message { return p.AAR("untouched", rxpeer.Media(2, 500, 500)) })
 	n.holds("down=580 up=580")
 }
 
@@ -101,7 +101,7 @@ func TestAnUpdateAtANewGatewayHidesNoLostRaise(t *testing.T) {
 		rig.Check(t, g.Stop(syscall.SIGTERM))
 	})
 	other := n.gateway().connect()
-	other.soonGets(diam.Success, func() *diam.Message { return p.AAR(session, rxpeer.Media(1, 70, 70)) })
+	other.soonSucceeds(func() *diam.Message { return p.AAR(session, rxpeer.Media(1, 70, 70)) })
 	n.holds("down=70 up=70")
 	n.gatewayAt(address).connect().agreesToAbort()
 	n.holds("")
@@ -119,7 +119,7 @@ func TestARetiringEdgesCallGoesOnUntilItsLinkIsDown(t *testing.T) {
 		return errors.Join(err, rig.Unless(slices.ContainsFunc(page.GetEvents(), isStranding), "the events are %v", page))
 	})
 	time.Sleep(time.Second) // An abort would come in this time.
-	p.soonGets(diam.Success, func() *diam.Message { return p.AAR(session, rxpeer.Media(1, 40, 40)) })
+	p.soonSucceeds(func() *diam.Message { return p.AAR(session, rxpeer.Media(1, 40, 40)) })
 	g.counts(`aborts_total{cause="stranded"} 0`)
 	n.Headroom("link-down", "inward")
 	p.agreesToAbort()
