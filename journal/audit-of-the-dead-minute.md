@@ -38,7 +38,7 @@ With a minute planted after every reboot or clean stop, the three tests of those
 `headroom bench` counts the minute's refusals as false rejects, which they are: 931 in a run of `faults`, and 455 in settled time in one of `outages`, whose fence is ended early.
 Both end within the minute, so a test in `sim/replay` plays `faults` for 11 minutes. Its first version took the first admit for the minute's end, and failed on an edge whose fence filled its links.
 
-Three of the testers' cases asked a replaced edge for new ids at once, and `verify/known/cases` has others in their places. One of them read the refusals as a fence of 54 s.
+Three of the testers' cases asked a replaced edge for new ids at once, and `experiments/cases` has others in their places. One of them read the refusals as a fence of 54 s.
 
 The planted bug "a return is not marked" changed its name from `unbacked-quota` to `early-reclaim` with 0135636, and the minute had no part in that. The checker names uncovered quota by the side that moved last,
 and in that story the edge's death races with a steward's commit. A frame more changed the order in the first seed. The second had always given `early-reclaim`.

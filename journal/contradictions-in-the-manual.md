@@ -1,6 +1,6 @@
 # Contradictions in the manual
 
-**Found by** model testers, who listed every promise of cadb773 and found 32 places where two documents disagreed, or one disagreed with the brief. They are D1 to D32 in ../shared/promises.md.
+**Found by** model testers, who listed every promise of cadb773 and found 32 places where two documents disagreed, or one disagreed with the five promises. They are D1 to D32 in the model testers' list of promises.
 
 **Cause.** Most came about in one of two ways. A limit was written down where it was found, and the stronger sentence elsewhere was left standing. Or a feature changed the manual and not the comments in `proto/`.
 

@@ -1,6 +1,6 @@
 # A second reading of the replaced cases
 
-A model that wrote none of them read the eight scripts in `verify/known/cases` beside their originals, and ran them all.
+A model that wrote none of them read the eight scripts in `experiments/cases` beside their originals, and ran them all.
 Each shows its bug on cadb773, holds on b9110ae, and holds on both with `CONTROL=1`. The last column is for the replacement.
 
 | Case | The original on b9110ae | Verdict |

@@ -115,4 +115,4 @@ So the rule took a fault for over while it was in force. An edge that such a fau
 - **`unconfirmed` after a refounding** is excused only until the edge must have heard of it.
 - **Planted bugs.** Two are caught under other names, and one by another test and name. Each is still demanded.
 
-The replaced scripts in `verify/known/cases` have [their own second reading](second-reading-of-the-cases.md).
+The replaced scripts in `experiments/cases` have [their own second reading](second-reading-of-the-cases.md).

@@ -1,6 +1,6 @@
 # What became of the limits that the fifth release admitted
 
-A model went through every row of ../shared/known-limits.md at 3512014d.
+A model went through every row of the model testers' list of known limits at 3512014d.
 
 - **No fix** means that two histories look the same to every node that can be heard. Where a row gives them itself, nobody else has checked the argument.
 - **Not reached** means that no fix was tried.

@@ -1,7 +1,7 @@
 # The cases on real processes, after the rebuild of recovery
 
 The rebuild to [continue or break](continue-or-break.md) deleted the code that many old fixes lived in. So a model that wrote none of it ran
-the testers' cases in `../shared` again, and read each one that had held on 36f29d99 and no longer did.
+the testers' cases again, and read each one that had held on 36f29d99 and no longer did.
 None of those came to overbook, or to lose what a surviving whole copy holds.
 
 ## Results
@@ -12,9 +12,9 @@ These are of 086c625a, built with `CGO_ENABLED=0`, ten at a time on 32 cores who
 | --- | --- | --- | --- | --- | --- |
 | `bugs` | 175 | 159 | 152 | 5 | 18 |
 | `cases`: recovery, operator, machine, network, scale | 29 | 19 | 22 | 5 | 2 |
-| `verify/known/cases` | 30, and 12 before | 12 | 29 | 1 | 0 |
+| `experiments/cases` | 30, and 12 before | 12 | 29 | 1 | 0 |
 
-Fifteen held before, and do not now. [Each has a replacement](../verify/known/cases/README.md), which holds.
+Fifteen held before, and do not now. [Each has a replacement](../experiments/cases/README.md), which holds.
 
 | Cases | Now | Why |
 | --- | --- | --- |

@@ -47,9 +47,9 @@ The last four are [traced here](wrong-answers-in-the-sweep-of-0.8.0.md).
 | --- | --- | --- | --- |
 | 178 of bugs in 0.7.0 | 168 | 2 | 8 |
 | 151 that held on 0.7.0 | 145 | 0 | 6 |
-| 68 in `verify/known/cases` | 57 | 9 | 2 |
+| 68 in `experiments/cases` | 57 | 9 | 2 |
 
-Of the 16 that prove nothing, 12 have [replacements](../verify/known/cases/README.md) that hold.
+Of the 16 that prove nothing, 12 have [replacements](../experiments/cases/README.md) that hold.
 
 - `tenants-caveats-all-show` stops at a new question of `apply`.
 - `wrong-clock-leader-refuses-edges` got no leader's name in its set-up, under load. It held in four further runs.

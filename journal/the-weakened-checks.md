@@ -26,7 +26,7 @@ Two planted bugs take out several guards at once, since any one guard prevents t
 ## Cases that had come to prove nothing
 
 Five cases on real processes stopped in their set-up. Four send a Reserve with no date just after a lost disk, and one wants backups with no room to read as caught up.
-[Their replacements](../verify/known/cases/README.md#other-set-ups) run the same scripts and change only that step. All five show their bug on 0.7.0, and hold on 0.8.0.
+[Their replacements](../experiments/cases/README.md#other-set-ups) run the same scripts and change only that step. All five show their bug on 0.7.0, and hold on 0.8.0.
 
 Three cases of older bugs had stopped in the same way, and hold with a date, a larger disk, or old bytes written into the same files.
 

@@ -39,7 +39,7 @@ Each was switched off in turn, and the stories about members, clones and put-bac
 | The second move | `stuck` | It was deleted for real, as it only spares an `attest`. The case `kh4-move-in-three-needs-attest` then failed on real processes, so it came back. |
 | Setting the source of a copy aside | Nothing | Its nine lines stay, for the old machines of a cluster that was moved one by one. No test that was run shows that. |
 
-The one case in ../shared/bugs that clones a lone member uses a snapshot which lacks a grant, and witnesses stop that. So the bars and the inquiry, about 400 lines, could probably go by the letter of the design. They stay because a copied disk would then overbook.
+The only case of the model testers that clones a lone member uses a snapshot which lacks a grant, and witnesses stop that. So the bars and the inquiry, about 400 lines, could probably go by the letter of the design. They stay because a copied disk would then overbook.
 Three ways round them were weighed and not built.
 
 | Option | Why not |

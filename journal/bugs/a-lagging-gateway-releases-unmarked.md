@@ -8,6 +8,6 @@
 
 **Not fixed.** It was found too late to try. Marking every release should do, at the cost of one more event for each call. Nothing is lost, leaked or overbooked.
 
-**Test.** `verify/known/cases/call-ended-at-a-lagging-gateway-gets-an-abort.py`.
+**Test.** `experiments/cases/call-ended-at-a-lagging-gateway-gets-an-abort.py`.
 
 **Since then.** [A note on Release](../a-note-on-release.md) has fixed it: 0 of 20 calls get an abort.

@@ -20,7 +20,7 @@ A stop now leaves the disk once the next sync would end too late. It goes by the
 
 That costs a slow disk the last sync that it would have begun. If no backup has the log's close either, the exit status says so.
 
-**Left.** A stop takes 7.6 s on a slow line, and 7.9 s on a frozen disk. A sync that takes far longer than those before it still holds the process, as does one that begins while the core waits for peers. Only syncing in another process could bound that, and it was not tried. `slow-disk-stop-outlasts-its-8-seconds` shows it, with 6 s for each flush.
+**Left.** A stop takes 7.6 s on a slow line, and 7.9 s on a frozen disk. A sync that takes far longer than those before it still holds the process, as does one that begins while the core waits for peers. Only syncing in another process could bound that, and it was not tried. `slow-disk-stop-outlasts-its-8-seconds` in `experiments/cases` shows it, with 6 s for each flush, and `TestKnownIssueAStopOutlastsItsEightSecondsOnASlowDisk` with one stall of 12 s.
 
 **Tests.** `TestAStopInWhichEverythingHangsEndsWithinEightSeconds`, `TestAStopLeavesASlowDiskInTimeForItsLastSync` and `TestOneStallDoesNotMakeAStopLeaveASoundDisk`.
 

@@ -1,6 +1,6 @@
 # A steward that `apply` added could be founded twice
 
-Model testers found it: `ka8-added-steward-founded-twice` in ../shared/bugs/known.
+Model testers found it: `ka8-added-steward-founded-twice` in the `known` cases.
 
 **How it showed.** Most of the new steward's founders ran twice, on two sides of a partition. Each side founded it and granted the link, and 1,900 Mbps were live on 1,000.
 

@@ -1,6 +1,6 @@
 # Ids became shell syntax in advised commands
 
-**Found by** a model tester: `advice-is-not-quoted` in ../shared/bugs/guards.
+**Found by** a model tester: `advice-is-not-quoted` in the `guards` cases.
 
 **How it showed.** Pasting the advice `headroom link-up olt1->hub` emptied a file named `hub`, and a link named `x;touch ran` ran its command.
 

@@ -11,4 +11,4 @@ Both starts took the disk's own log, and the two states that they logged differ 
 
 It now takes a full stop of the cluster within that minute, since a node of 0.7.0 cannot be upgraded alone. Nothing is lost or overbooked.
 
-**Test.** `verify/known/cases/upgrade-after-a-power-loss-asks-for-dates.py`.
+**Test.** `TestKnownIssueAnUpgradeAfterAPowerLossAsksForDates`.

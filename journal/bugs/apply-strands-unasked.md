@@ -1,6 +1,6 @@
 # `apply` strands sessions without asking
 
-Found on real processes by model testers: `readded-link-is-down` and `apply-strands-unasked` in ../shared/bugs/plans, and `returning-path-strands-unasked` by a model tester of the operator's tools.
+Found on real processes by model testers: `readded-link-is-down` and `apply-strands-unasked` in the `plans` cases, and `returning-path-strands-unasked` by a model tester of the operator's tools.
 In each the rehearsal took what it could not see for harmless.
 
 | How it showed | Cause | Fix |

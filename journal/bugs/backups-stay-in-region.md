@@ -1,6 +1,6 @@
 # Backups stayed in their edge's region after the network grew
 
-**Found by** a model tester: `backups-stay-in-region` in ../shared/bugs/operator.
+**Found by** a model tester: `backups-stay-in-region` in the `operator` cases.
 
 **How it showed.** Three edges were founded in one region, and `apply` added two more regions. The three still backed up only each other, so the loss of their region restored 0 of 150 reservations.
 

@@ -1,6 +1,6 @@
 # A busy core refused calls that it should only have slowed
 
-**Found by** model testers: `busy-core-refuses` in ../shared/bugs/clients. [A queue](load-is-refused.md) had fixed it, and was [taken out](calls-wait-for-room.md).
+**Found by** model testers: `busy-core-refuses` in the `clients` cases. [A queue](load-is-refused.md) had fixed it, and was [taken out](calls-wait-for-room.md).
 
 **How it showed.** With 60 unary calls under way on each of 64 connections, 53,267 of 478,003 got `resource_exhausted`, and so did 16 of a quiet caller's 107. The disk was no limit.
 

@@ -1,6 +1,6 @@
 # A build with cgo ran out of memory under `ulimit -d`
 
-**Found** during [another fix](groups-take-uncounted-memory.md), and listed as a known issue. `modify-runs-edge-out-of-memory` in ../shared/bugs/admission shows it with such a build, even in its control.
+**Found** during [another fix](groups-take-uncounted-memory.md), and listed as a known issue. `modify-runs-edge-out-of-memory` in the `admission` cases shows it with such a build, even in its control.
 
 **Cause.** With cgo the C library makes the threads, and gives each a stack of `ulimit -s`, as a rule 8 MiB. A resource limit counts all of that, and the edge allowed a fixed 160 MiB for what is mapped and unused.
 

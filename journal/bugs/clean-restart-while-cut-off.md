@@ -1,6 +1,6 @@
 # An edge that is restarted cleanly while cut off admits nothing (open)
 
-Found by a model tester on real processes: `kh6-restart-while-cut-off` in ../shared/bugs/record. After SIGTERM and a start in the same boot, a cut-off edge refuses every Reserve and Release until the
+Found by a model tester on real processes: `kh6-restart-while-cut-off` in the `record` cases. After SIGTERM and a start in the same boot, a cut-off edge refuses every Reserve and Release until the
 network heals. After SIGKILL it goes on at once. [An earlier entry](../what-nobody-can-notice.md) argued that there is no fix. We checked that, built the best candidate, and left it out.
 
 ## Why nothing removes the cause

@@ -1,6 +1,6 @@
 # A node whose clock was outside the certificates did not say so
 
-**Found by** model testers, beside `wrong-clock-leader-refuses-edges` in ../shared/bugs/fleet.
+**Found by** model testers, beside `wrong-clock-leader-refuses-edges` in the `fleet` cases.
 
 **How it showed.** An edge rebooted with its wall clock 60 days slow. It completed no handshake, and said that it was waiting for "a peer to confirm its clock", as if it were cut off.
 

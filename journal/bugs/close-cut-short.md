@@ -1,6 +1,6 @@
 # A close that was cut short fenced the quota
 
-Found by model testers, in ../shared/bugs: `disk/full-disk-restart` and `backups/kill-during-close-is-fenced`.
+Found by model testers, in their own cases: `disk/full-disk-restart` and `backups/kill-during-close-is-fenced`.
 
 ## How it showed, and why
 

@@ -1,6 +1,6 @@
 # Replacing disks in turn lost everything
 
-Found by model testers: `replace-in-turn` in ../shared/bugs/disk, and `rolling-disk-swap-loses-reservations` in ../shared/bugs/operator.
+Found by model testers: `replace-in-turn` in the `disk` cases, and `rolling-disk-swap-loses-reservations` in the `operator` cases.
 
 ## How it showed
 

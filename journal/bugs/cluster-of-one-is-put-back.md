@@ -1,6 +1,6 @@
 # A cluster of one that was put back granted its link twice (narrowed)
 
-Model testers found it: `ka2-cluster-of-one` in ../shared/bugs/known.
+Model testers found it: `ka2-cluster-of-one` in the `known` cases.
 
 **How it showed.** The only edge filled its link, was put back to a snapshot of the running machine, and booted. It started in doubt, fenced the quota that the old ledger showed, and admitted 480 Mbps beside the forgotten 1,000.
 

@@ -1,6 +1,6 @@
 # An edge judged its backups' copies by what it had sent them
 
-Found by model testers: `half-copy-reads-caught-up` in ../shared/bugs/reports, and `crash-erases-former-copies` in ../shared/bugs/backups.
+Found by model testers: `half-copy-reads-caught-up` in the `reports` cases, and `crash-erases-former-copies` in the `backups` cases.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A loop of crashes grew the log until the edge could not start
 
-Found by a model tester on real processes: `crashes-grow-the-log` in ../shared/bugs/overlap. With the same 53,500 reservations and no callers, thirty kills took the
+Found by a model tester on real processes: `crashes-grow-the-log` in the `overlap` cases. With the same 53,500 reservations and no callers, thirty kills took the
 folder from 24 to 320 MiB, and every start then ran out of memory.
 
 ## Cause

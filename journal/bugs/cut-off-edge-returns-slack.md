@@ -1,6 +1,6 @@
 # A cut-off edge hands back what its clients release
 
-Found by a model tester on real processes: `cut-off-edge-gives-away-releases` in ../shared/bugs/record. An edge that was cut off gave back a quarter of its quota as 300 sessions ended, and then refused 10 to 31 of as many new ones. Nobody could use that quota until the heal.
+Found by a model tester on real processes: `cut-off-edge-gives-away-releases` in the `record` cases. An edge that was cut off gave back a quarter of its quota as 300 sessions ended, and then refused 10 to 31 of as many new ones. Nobody could use that quota until the heal.
 
 To save messages, each piece of advice gave the edge a budget of up to four bands that it could return without asking. The budget had no age, and a return cannot be taken back, since the steward may have heard it.
 

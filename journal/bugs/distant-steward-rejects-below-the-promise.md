@@ -23,4 +23,4 @@
 
 The pool holds only 0.2% of the link, so little is left to deal. The one change that helps takes away what makes a retry or a `wait` succeed, and still misses the promise. None was kept.
 
-**Test.** The case `distant-steward-rejects-below-the-promise` is expected to fail.
+**Test.** `TestKnownIssueADistantStewardRejectsBelowThePromise` shows it in the simulator, and `distant-steward-rejects-below-the-promise` in `experiments/cases` on real processes.

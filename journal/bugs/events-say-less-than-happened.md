@@ -1,6 +1,6 @@
 # Events that said less than had happened
 
-**Found by** model testers: `moved-event-hides-change` in ../shared/bugs/record, and `listing-stays-stranded` in ../shared/bugs/admission.
+**Found by** model testers: `moved-event-hides-change` in the `record` cases, and `listing-stays-stranded` in the `admission` cases.
 
 ## A move that changed the terms
 

@@ -1,6 +1,6 @@
 # A power loss made readers skip saved events
 
-Found by model testers: `kb6-events-lost-at-power-loss` in ../shared/bugs/record. A reader that was 200 events behind got none of them, although the disk had lost nothing.
+Found by model testers: `kb6-events-lost-at-power-loss` in the `record` cases. A reader that was 200 events behind got none of them, although the disk had lost nothing.
 
 A doubt gave the events a new stream, which put every cursor out of range at once. The documented way back, `List`, then led past the unread ones.
 

@@ -1,6 +1,6 @@
 # The Python example releases another's reservation, and outlives its own
 
-Found by model testers: `renew-releases-anothers` and `renew-outlives-expiry` in ../shared/bugs/clients.
+Found by model testers: `renew-releases-anothers` and `renew-outlives-expiry` in the `clients` cases.
 
 `examples/renew.py` released its id whatever had happened, as the manual advised, so after `already_exists` it ended somebody else's hour. It also counted a whole ttl from a Reserve that was only a repeat, and ran 15 s past the expiry.
 

@@ -1,6 +1,6 @@
 # A backup with a failed disk ran out of memory
 
-Found by model testers: `failed-disk-runs-out-of-memory` in ../shared/bugs/backups.
+Found by model testers: `failed-disk-runs-out-of-memory` in the `backups` cases.
 
 A node with 224 MiB kept copies for five edges. Its disk failed, they went on renewing, and it died before an operator could stop it cleanly.
 

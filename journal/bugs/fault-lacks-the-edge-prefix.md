@@ -1,6 +1,6 @@
 # `fault` did not know the target `edge:all`
 
-**Found by** a model tester of the fifth release, and listed as KB13 (d) in ../shared/known-limits.md.
+**Found by** a model tester of the fifth release, and listed as KB13 (d) in the model testers' list of known limits.
 
 **How it showed.** `headroom fault kill edge:all` said that the target was unknown, although the operators' commands take that form.
 

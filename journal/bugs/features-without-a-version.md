@@ -1,7 +1,7 @@
 # Steward machines, `wait` and the role `operate` had no feature version
 
 Found by model testers on real processes, with f8b4096 as the earlier release: `old-command-strips-plan`, `new-command-forks-plan` and `operate-token-is-admin-before-upgrade`
-in ../shared/bugs/operator, and `operate-is-admin-before-upgrade` in ../shared/bugs/guards.
+in the `operator` cases, and `operate-is-admin-before-upgrade` in the `guards` cases.
 
 An old command's `token add` turned steward machines into edges and dropped `wait`. A new command's `apply` against old edges left two plans under one version. An `operate` token was an admin on old edges.
 All three were added while `SupportedFeatures` stayed at 1, so no guard saw them.

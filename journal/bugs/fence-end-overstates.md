@@ -1,6 +1,6 @@
 # `fence end` overstated what the edge had restored
 
-Found by model testers: `restored-log-reaches-too-far` and `keep-restored-on-partial-copy` in ../shared/bugs/backups, and `last-heard-follows-max-ttl` in ../shared/bugs/fences.
+Found by model testers: `restored-log-reaches-too-far` and `keep-restored-on-partial-copy` in the `backups` cases, and `last-heard-follows-max-ttl` in the `fences` cases.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # A restore never ended on a slow line
 
-Found by model testers: `slow-link-restore` in ../shared/bugs/disk, and `slow-line-never-restores` in ../shared/bugs/reports.
+Found by model testers: `slow-link-restore` in the `disk` cases, and `slow-line-never-restores` in the `reports` cases.
 
 The edge repeated its request until a chunk came, and each repeat queued the chunk again. At 10 Mbit/s, 835 MB on the line brought back none of 250,000 reservations.
 

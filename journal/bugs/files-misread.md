@@ -1,6 +1,6 @@
 # Files and names were misread in silence
 
-**Found by** a model tester: `down-name-clash`, `repeated-merge-key` and `graphml-misreads` in ../shared/bugs/guards. Each ended with 5,000 Mbps admitted on a real link of 1,000.
+**Found by** a model tester: `down-name-clash`, `repeated-merge-key` and `graphml-misreads` in the `guards` cases. Each ended with 5,000 Mbps admitted on a real link of 1,000.
 
 The mistake was the same each time: where input had two readings, the reader took one and said nothing.
 

@@ -1,6 +1,6 @@
 # A steward that had forgotten was believed
 
-Model testers found it: `ka2-lone-steward-put-back`, `ka2-while-stewards-move` and `ka1-one-put-back-one-wiped` in ../shared/bugs/known, and `put-back-by-region` in ../shared/bugs/operator.
+Model testers found it: `ka2-lone-steward-put-back`, `ka2-while-stewards-move` and `ka1-one-put-back-one-wiped` in the `known` cases, and `put-back-by-region` in the `operator` cases.
 
 **How it showed.** One edge held 900 Mbps of a 1 Gbps link. The steward's only machine was put back, cloned or re-imaged, or its three were put back together, and another edge was granted up to the whole link again. `status` showed nothing.
 

@@ -1,6 +1,6 @@
 # Former backups erased their copies before the new ones had any
 
-Found by model testers: `former-backups-erase-early` in ../shared/bugs/fences.
+Found by model testers: `former-backups-erase-early` in the `fences` cases.
 
 ## How it showed
 

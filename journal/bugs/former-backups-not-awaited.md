@@ -1,6 +1,6 @@
 # A new folder did not wait for the closed log on its former backups
 
-Found by model testers: `former-backups-not-awaited` in ../shared/bugs/backups.
+Found by model testers: `former-backups-not-awaited` in the `backups` cases.
 
 An edge stopped cleanly, an `apply` removed its backups, and it started from a new folder. It was fenced, although both former backups ran and had its closed log.
 

@@ -24,4 +24,4 @@ If somebody else releases it so, a session that names no revision reserves it ag
 **What is left.** A Release with no revision ends whoever has the id, as it would with no loss. A former holder whose session *renews* the restored entry is confirmed, and then has the id: the edge cannot tell it from one that was never released.
 
 **Tests.** `TestAReleaseInDoubtEndsOnlyTheLostHolderThatItNames`, `TestAFormerHolderWhoseRevisionRanAheadReleasesNoSuccessor` and `TestAFormerHoldersReleaseLetsItsSuccessorBeRegained`, in `internal/core/edge`.
-For a restored one they are `TestTheReleaseOfARestoredFormerHolderLetsItsLostSuccessorBeRegained` and `TestALateCopyBringsTheSuccessorOfARestoredHolderThatWasReleased`, and on real processes `verify/known/cases/restored-holder-spares-its-successor.py`.
+For a restored one they are `TestTheReleaseOfARestoredFormerHolderLetsItsLostSuccessorBeRegained` and `TestALateCopyBringsTheSuccessorOfARestoredHolderThatWasReleased`, and on real processes `experiments/cases/restored-holder-spares-its-successor.py`.

@@ -1,6 +1,6 @@
 # After a freeze, a released id is dead for a second
 
-Found by a model tester on real processes: `freeze-shortens-dead-minute` in ../shared/bugs/fleet. An edge was frozen for 65 s with both clocks stopped. An id that was released just afterwards was admitted again 1.3 s later.
+Found by a model tester on real processes: `freeze-shortens-dead-minute` in the `fleet` cases. An edge was frozen for 65 s with both clocks stopped. An id that was released just afterwards was admitted again 1.3 s later.
 
 The tombstone was dated by the old time, which the edge still trusted, and was forgotten as soon as the time leapt.
 

@@ -1,6 +1,6 @@
 # After a freeze of every machine, the cluster's time stays behind
 
-Found by a model tester on real processes: `freeze-leaves-cluster-behind` in ../shared/bugs/fleet. Three machines were frozen for 20 s, and their wall clocks were put right a second apart. Minutes later, admits still stated an expiry 20 s short.
+Found by a model tester on real processes: `freeze-leaves-cluster-behind` in the `fleet` cases. Three machines were frozen for 20 s, and their wall clocks were put right a second apart. Minutes later, admits still stated an expiry 20 s short.
 
 A node whose wall clock leaps asks its peers, is told the old time, and is trusted again. It then gives the old time to the next one that asks. So no node ever learnt that all the wall clocks agreed.
 [The time's journal](../time.md) had met this for small leads, and passed over sending both times because that changes the peer protocol.

@@ -1,6 +1,6 @@
 # A full disk stopped a backup's copies for good
 
-**Found by** a model tester of the changes to disk space, with `full-disks-wedge-copies.py`, which is in `verify/known/cases`.
+**Found by** a model tester of the changes to disk space, with `full-disks-wedge-copies.py`, which is in `experiments/cases`.
 
 **How it showed.** Three edges on disks of 32 MiB each renewed 16,000 reservations 20 times, and no call was refused. All six copies stopped, while the cluster's `status` said that all three edges were ok.
 After a lost disk, none of 100 admits that were 5 s old came back. Releasing the reservations did not help.

@@ -1,6 +1,6 @@
 # An edge that had filled its own disk never admitted again
 
-Found by a model tester on real processes: `kh8-full-disk-wedges-log` in ../shared/bugs/known. Reservations of 20 s filled a 16 MiB disk. Long after they had expired, and after
+Found by a model tester on real processes: `kh8-full-disk-wedges-log` in the `known` cases. Reservations of 20 s filled a 16 MiB disk. Long after they had expired, and after
 a restart, every Reserve gave `unavailable`, and there was nothing that an operator might delete.
 
 ## Cause

@@ -1,6 +1,6 @@
 # Groups took memory that nothing had counted
 
-**Found by** model testers, in ../shared/bugs/admission: `modify-runs-edge-out-of-memory` and `fibre-cut-runs-edge-out-of-memory`.
+**Found by** model testers, in the `admission` cases: `modify-runs-edge-out-of-memory` and `fibre-cut-runs-edge-out-of-memory`.
 
 **How it showed.** An edge of 224 MiB was full of small groups on a path of 32 links. Lowering one member of each killed it after about 54,000 changes, and then at
 every start. With no caller at all, a `link-down` killed one after it had moved about 117,000 of 203,000 reservations.

@@ -1,6 +1,6 @@
 # HTTP/1.1: a request had two minutes to arrive, and an answer waited for the next request
 
-**Found by** a model tester: `slow-request-outlives-release` and `pipelined-answer-waits` in ../shared/bugs/clients.
+**Found by** a model tester: `slow-request-outlives-release` and `pipelined-answer-waits` in the `clients` cases.
 
 **How it showed.** A small Reserve stalled before its last byte, its id was released, and the byte came 76 s later: it was admitted for an hour. And an admit with no `wait` was answered after 1,005 ms, with the request that was pipelined behind it.
 

@@ -1,6 +1,6 @@
 # An edge inherited its own closed log, and then doubted it
 
-Found by model testers: `inherited-then-doubted` in ../shared/bugs/disk.
+Found by model testers: `inherited-then-doubted` in the `disk` cases.
 
 An edge was stopped cleanly on a full disk, so that only its backups had the close. Started once there was space, it took that log over, and was then fenced all the same.
 

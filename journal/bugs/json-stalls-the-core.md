@@ -1,6 +1,6 @@
 # A few hundred bytes of gzipped JSON stalled an edge
 
-**Found by** a model tester: `ks5-gzipped-json-stalls` in ../shared/bugs/known.
+**Found by** a model tester: `ks5-gzipped-json-stalls` in the `known` cases.
 
 **How it showed.** On one core, 200 bodies of 321 bytes held up another caller's Reserve for 9 to 12 s. Each unpacked to 80,000 empty options, which took 50 ms to decode before they were counted and refused.
 

@@ -1,6 +1,6 @@
 # A start judged requests and tokens by a plan that might be old
 
-**Found by** model testers: `old-disk-calls-live-id-invalid` in ../shared/bugs/reports, and a model tester of the clients with `new-disk-refuses-token`.
+**Found by** model testers: `old-disk-calls-live-id-invalid` in the `reports` cases, and a model tester of the clients with `new-disk-refuses-token`.
 
 **How it showed.** On a disk from before an `apply`, the repeat of a live Reserve got `invalid_argument` for its path. On an empty disk a valid token was called revoked for 0.75 s, which ended 10 of 10 watches for good.
 

@@ -1,6 +1,6 @@
 # A sound copy was refused and written over
 
-Found by model testers: `backups-late-erased` in ../shared/bugs/disk, `late-backup-not-restored` in ../shared/bugs/operator, and `ending-one-fence-stops-the-restore` in ../shared/bugs/fences.
+Found by model testers: `backups-late-erased` in the `disk` cases, `late-backup-not-restored` in the `operator` cases, and `ending-one-fence-stops-the-restore` in the `fences` cases.
 
 ## How it showed
 

@@ -1,7 +1,7 @@
 # A leader that serves nobody keeps the lead
 
-Found by model testers on real processes: `leader-cut-from-edges`, `leader-without-time` and `leader-without-time-at-first-start` in ../shared/bugs/stewards,
-`leader-cut-off-from-edges` in ../shared/bugs/record, and `wrong-clock-leader-refuses-edges` in ../shared/bugs/fleet.
+Found by model testers on real processes: `leader-cut-from-edges`, `leader-without-time` and `leader-without-time-at-first-start` in the `stewards` cases,
+`leader-cut-off-from-edges` in the `record` cases, and `wrong-clock-leader-refuses-edges` in the `fleet` cases.
 
 ## How it showed
 

@@ -7,4 +7,4 @@
 **Why it stays.** A gateway cannot tell a dead edge from one that it merely cannot reach, or that moved its calls just before it died. Aborting on the stewards' word that the link is down would hang up sound calls, emergency calls among them.
 Here neither refusing nor waiting is safe in both histories, and the gateway waits. `fence end` aborts the calls within 5 s. No fix was built.
 
-**Test.** `verify/known/cases/link-down-spares-a-dead-edges-calls.py`.
+**Test.** `TestKnownIssueALinkThatIsDeclaredDownSparesADeadEdgesCalls`.

@@ -1,6 +1,6 @@
 # Load that should be slowed was refused
 
-**Found by** model testers: `bulk-load-refused` in ../shared/bugs/admission, and `streams-are-refused` and `busy-core-refuses` in ../shared/bugs/clients.
+**Found by** model testers: `bulk-load-refused` in the `admission` cases, and `streams-are-refused` and `busy-core-refuses` in the `clients` cases.
 
 **How it showed.** On a disk of 100 ms, one stream had up to 51,776 of 60,000 Reserves refused. So had 6,808 of 15 plain batches, which are within the stated limit.
 On one core, 64 busy connections had 5% of their calls refused, and so had a quiet caller beside them.

@@ -1,6 +1,6 @@
 # A replacement never took over from a busy original
 
-Found by model testers: `replacement-never-takes-over` in ../shared/bugs/backups.
+Found by model testers: `replacement-never-takes-over` in the `backups` cases.
 
 A new folder was started while the edge's old machine still admitted. The old one ran on, and the new one waited for its backups' copies for as long as calls came.
 

@@ -1,6 +1,6 @@
 # An edge died when the reader of its log went away
 
-**Found by** a model tester: `log-reader-ends-edge` in ../shared/bugs/reports.
+**Found by** a model tester: `log-reader-ends-edge` in the `reports` cases.
 
 **How it showed.** Under `headroom edge 2>&1 | logger`, a shutdown that ended the reader first killed the edge with SIGPIPE, at the line "stopping". No close record was written, so the next start was in doubt.
 

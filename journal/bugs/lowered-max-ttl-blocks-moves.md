@@ -1,6 +1,6 @@
 # After `max_ttl` is lowered, long reservations cannot follow their path
 
-Found by a model tester on real processes: `lowered-max-ttl-blocks-moves` in ../shared/bugs/plans. After `max_ttl` went from 4 h to 1 h, a path moved to an empty link of a steward that was new
+Found by a model tester on real processes: `lowered-max-ttl-blocks-moves` in the `plans` cases. After `max_ttl` went from 4 h to 1 h, a path moved to an empty link of a steward that was new
 to the edge. All 8 of its reservations stayed stranded, against the dry run's word, and the path then carried 1,800 of 1,000 Mbps.
 
 A new account's horizon was the new `max_ttl + lease`, and no reservation may outlast its horizon. Now a check-in says when the edge's last reservation expires, and the horizon

@@ -1,6 +1,6 @@
 # A merge depended on the order and the time in which copies came
 
-Found by model testers, in ../shared/bugs/backups and ../shared/bugs/fences.
+Found by model testers, in the `backups` cases and the `fences` cases.
 
 | Case | How it showed | Cause |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # A Modify lands late or twice
 
-Found by model testers: `retry-undoes-later-modify` and `repeated-modify-drifts` in ../shared/bugs/clients, the latter also in ../shared/bugs/admission, and `proxy-replays-stream` in ../shared/bugs/overlap.
+Found by model testers: `retry-undoes-later-modify` and `repeated-modify-drifts` in the `clients` cases, the latter also in the `admission` cases, and `proxy-replays-stream` in the `overlap` cases.
 A model tester of the clients added `proxy-replays-batch.py`.
 
 | How it showed | Cause | Fix | Test |

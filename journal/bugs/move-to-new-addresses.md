@@ -1,7 +1,7 @@
 # Changes of address that had no way out
 
 A model tester of the operator's tools gave each node a network namespace, so that addresses and TLS were real. The project's own tests ran on loopback, where neither is.
-Model testers found the last case, in ../shared/bugs/operator.
+Model testers found the last case, in the `operator` cases.
 
 ## A move to new machines and addresses stopped the cluster
 

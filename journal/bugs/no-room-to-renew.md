@@ -1,6 +1,6 @@
 # Sessions lapse in doubt on an edge's own link under 45% full
 
-Found by model testers on real processes: `second-power-loss`, `lost-trusted-disk` and `power-loss-with-class-limit` in ../shared/bugs/record, and `renewals-not-first-after-reroute` in ../shared/bugs/plans.
+Found by model testers on real processes: `second-power-loss`, `lost-trusted-disk` and `power-loss-with-class-limit` in the `record` cases, and `renewals-not-first-after-reroute` in the `plans` cases.
 
 A start in doubt fences the edge's quota, and each renewal is charged afresh. So all sessions renew only if the fences, that quota and their own use fit the link together. [Lean slack](../surviving-doubt.md) was meant to see to that up to a fill of 45%.
 
@@ -19,7 +19,7 @@ So the band's top now lies where use would be back at 45%, and the steward tells
 ## A fault that this fix made
 
 A model tester of the change (`lean-edge-refuses-forever`) asked once a second for 25 Mbps on a link of 100 that was 40% full. None of 25 was admitted, where the release admitted 24. The fetched slack was handed back after 200 ms, so every try was a first try.
-Here the 45% promise and the brief's fifth cannot both hold: 40 in use and 25 in hand fence 65, which leaves no room to renew 40. The brief comes first. Once two requests near the peak have come, the edge holds one, until the peak ages after ten minutes.
+Here the 45% promise and the fifth promise cannot both hold: 40 in use and 25 in hand fence 65, which leaves no room to renew 40. The fifth promise comes first. Once two requests near the peak have come, the edge holds one, until the peak ages after ten minutes.
 `TestASoleSharerAdmitsLargeRequestsThatKeepComing` shows it. Renewal at 45% is therefore certain only where recurring requests are under 7% of the link.
 
 ## What it costs

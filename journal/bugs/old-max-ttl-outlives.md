@@ -1,6 +1,6 @@
 # The highest `max_ttl` that a cluster ever had counted for ever
 
-Model testers found it: ../shared/bugs/operator/old-max-ttl-outlives. After `max_ttl` had gone from 30 s to 2 s and 35 s had passed, a refounding fenced an empty link for 33 s, where `status` said 4 s.
+Model testers found it: the case `operator/old-max-ttl-outlives`. After `max_ttl` had gone from 30 s to 2 s and 35 s had passed, a refounding fenced an empty link for 33 s, where `status` said 4 s.
 A network that went from `4h` to `90s` would have waited four hours after every refounding and in every doubt. `Plan.Reach`, the greatest `max_ttl + lease` of any earlier version, only grew.
 
 ## The fix

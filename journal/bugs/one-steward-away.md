@@ -1,6 +1,6 @@
 # One steward away after a clean start
 
-**Found by** model testers: `restart-with-a-steward-away` in ../shared/bugs/admission, and `restart-with-one-steward-away` in ../shared/bugs/record.
+**Found by** model testers: `restart-with-a-steward-away` in the `admission` cases, and `restart-with-one-steward-away` in the `record` cases.
 
 **How it showed.** An edge restarted while one of its stewards had no majority. Its other steward and both backups answered, and it admitted and renewed. Yet every call about an id that was not live gave `unavailable`
 for as long as the outage lasted, and `/healthz` gave 503.

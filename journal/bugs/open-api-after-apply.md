@@ -1,6 +1,6 @@
 # An apply put the API on every interface, with no TLS and no token
 
-**Found by** a model tester: `open-api-after-apply` in ../shared/bugs/guards.
+**Found by** a model tester: `open-api-after-apply` in the `guards` cases.
 
 **How it showed.** An edge served plain text on `127.0.0.1`. An `apply` moved it to `[::1]:7301`, on a machine with no IPv6 loopback. It then listened on `*:7301`,
 and another machine listed, released and made reservations with no token.

@@ -1,6 +1,6 @@
 # An `operate` token could end reservations and overbook a link
 
-**Found by** a model tester: `ks4-operate-token-overbooks` in ../shared/bugs/known.
+**Found by** a model tester: `ks4-operate-token-overbooks` in the `known` cases.
 
 **How it showed.** The token that the manual gives to an alarm system ran `put-back` and then `fence end` on a healthy edge. That ended 90 of 90 reservations, and 1,900 Mbps were admitted on 1,000.
 

@@ -1,6 +1,6 @@
 # Two mistakes about a request's options
 
-**Found by** a model tester, in ../shared/bugs/record. Both tests are in `internal/core/edge/answers_test.go`, and neither fix costs anything.
+**Found by** a model tester, in the `record` cases. Both tests are in `internal/core/edge/answers_test.go`, and neither fix costs anything.
 
 **`stranded-cannot-restate-terms`.** A stranded reservation could be lowered where it lay, but not if the Modify named its path: that got `LINK_FULL`, even for the present terms.
 A named path was always resolved to its current links, and so weighed as a move. A stranded reservation's own path now counts as left out. So a Modify is no longer a way to ask for a move, which the edge makes by itself as soon as there is room.

@@ -1,7 +1,7 @@
 # Commands succeed with nothing committed, land late, or land twice
 
 Found by model testers on real processes: `link-down-is-not-committed`, `apply-through-old-leader-does-nothing`, `fence-end-claims-success` and `late-fence-end-frees-running-edge`
-in ../shared/bugs/fences, `late-link-up-undoes-link-down` and `link-down-hits-other-fibre` in ../shared/bugs/plans, and `kb13a-change-made-twice` in ../shared/bugs/known.
+in the `fences` cases, `late-link-up-undoes-link-down` and `link-down-hits-other-fibre` in the `plans` cases, and `kb13a-change-made-twice` in the `known` cases.
 
 | How it showed | Cause |
 | --- | --- |

@@ -1,6 +1,6 @@
 # Three faults in replacing an operator's own CA
 
-**Found by** a model tester: `ca-not-yet-valid`, `drop-old-ca-misses-edge` and `old-ca-still-trusted` in ../shared/bugs/guards.
+**Found by** a model tester: `ca-not-yet-valid`, `drop-old-ca-misses-edge` and `old-ca-still-trusted` in the `guards` cases.
 
 ## A CA that starts tomorrow took every edge out of service
 

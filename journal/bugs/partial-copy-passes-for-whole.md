@@ -1,6 +1,6 @@
 # A copy that was not whole passed for one that was
 
-Found by model testers, in ../shared/bugs/disk: `partial-copy-inherited` and `whole-copy-skipped`.
+Found by model testers, in the `disk` cases: `partial-copy-inherited` and `whole-copy-skipped`.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A pause read as a failing disk
 
-**Found by** a model tester, with `pause-reads-as-a-failing-disk` in ../shared/bugs/admission. After a pause of 2.5 s, a few Reserves got "the edge's disk is not saving", on a tmpfs.
+**Found by** a model tester, with `pause-reads-as-a-failing-disk` in the `admission` cases. After a pause of 2.5 s, a few Reserves got "the edge's disk is not saving", on a tmpfs.
 
 **Cause.** A write counted as stalled 2 s after it was handed over. After a pause, a request can reach the node before the news of a sync that ended long ago.
 

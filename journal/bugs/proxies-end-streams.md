@@ -1,6 +1,6 @@
 # Proxies end watches, stall renewals and cut streams
 
-Found by model testers: `proxy-cancel-ends-watch` and `nginx-cuts-streams` in ../shared/bugs/clients. A model tester of the clients added `nginx-500-ends-watch.py`, `slow-watcher-stalls-haproxy.py` and `follow-hangs-on-wrong-ca.py`.
+Found by model testers: `proxy-cancel-ends-watch` and `nginx-cuts-streams` in the `clients` cases. A model tester of the clients added `nginx-500-ends-watch.py`, `slow-watcher-stalls-haproxy.py` and `follow-hangs-on-wrong-ca.py`.
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # A failed read erased a sound copy
 
-Found by model testers: `read-error-erases-copy` in ../shared/bugs/reports.
+Found by model testers: `read-error-erases-copy` in the `reports` cases.
 
 An edge's disk was replaced, and its backups' disks gave EIO for the first few reads of its copy. The bytes were sound, but the reservations were gone.
 

@@ -1,6 +1,6 @@
 # Refilling one backup kept new admits from the other
 
-Found by model testers: `refilling-one-backup-delays-the-other` in ../shared/bugs/reports.
+Found by model testers: `refilling-one-backup-delays-the-other` in the `reports` cases.
 
 An edge on a line of 20 Mbit/s was lost while it refilled one backup. The other was sound, but lacked admits that were 359 to 884 ms old, where 100 ms are promised.
 

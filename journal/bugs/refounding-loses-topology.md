@@ -1,7 +1,7 @@
 # A refounding loses a topology or a `link-down`, or an undone topology comes back
 
-Found by model testers on real processes: `ka4-newest-topology-lost` and `kh7-refound-must-be-repeated` in ../shared/bugs/known, and `issued-disk-imposes-undone-plan`,
-`folder-keeps-undone-plan` and `link-down-lost-in-refounding` in ../shared/bugs/operator.
+Found by model testers on real processes: `ka4-newest-topology-lost` and `kh7-refound-must-be-repeated` in the `known` cases, and `issued-disk-imposes-undone-plan`,
+`folder-keeps-undone-plan` and `link-down-lost-in-refounding` in the `operator` cases.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |

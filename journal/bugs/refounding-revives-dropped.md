@@ -1,6 +1,6 @@
 # A refounding brought back reservations that an operator had dropped
 
-Found by model testers: `refounding-revives-dropped` in ../shared/bugs/fences. A dead edge's quota was freed, its steward was refounded, and the edge returned with 80 of 80 live again. The edges listed 1,600 of 1,000 Mbps.
+Found by model testers: `refounding-revives-dropped` in the `fences` cases. A dead edge's quota was freed, its steward was refounded, and the edge returned with 80 of 80 live again. The edges listed 1,600 of 1,000 Mbps.
 
 The old ledger was the only record that the edge had yet to hear of the forfeit. A surviving replica had it, and nobody asked.
 

@@ -1,6 +1,6 @@
 # A rename was guessed wrongly, and the books lay on another fibre
 
-**Found by** model testers: `swap-back-ignored`, `second-rename-ignored` and `rollback-of-renames` in ../shared/bugs/plans, and `metrics-fail-on-twin-names` in ../shared/bugs/guards.
+**Found by** model testers: `swap-back-ignored`, `second-rename-ignored` and `rollback-of-renames` in the `plans` cases, and `metrics-fail-on-twin-names` in the `guards` cases.
 
 **How it showed.** Each of the first three ended with 1,800 Mbps on a fibre of 1,000. In the fourth, two removed links were both named `(removed A)`, and `/metrics` failed.
 

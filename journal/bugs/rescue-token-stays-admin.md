@@ -1,6 +1,6 @@
 # The rescue token stayed an admin's for good
 
-**Found by** a model tester: `rescue-token-stays-admin` in ../shared/bugs/fences.
+**Found by** a model tester: `rescue-token-stays-admin` in the `fences` cases.
 
 **How it showed.** After `rescue finish`, a copy of `rescue.json` could still add an admin token. `token list` did not show it, and `token revoke` did not know it.
 

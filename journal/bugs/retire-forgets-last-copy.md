@@ -1,6 +1,6 @@
 # `retire` took one unanswered question for a death
 
-Found by model testers, in ../shared/bugs/fences (`retire-forgets-last-copy`).
+Found by model testers, in the `fences` cases (`retire-forgets-last-copy`).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An edge that was retired while down ran on
 
-**Found by** model testers: `retired-while-down` in ../shared/bugs/guards, and `retired-while-down-runs-on` in ../shared/bugs/operator.
+**Found by** model testers: `retired-while-down` in the `guards` cases, and `retired-while-down-runs-on` in the `operator` cases.
 
 **How it showed.** Started again, the edge waited for its peers for ever, where the manual says that it exits with 3.
 

@@ -1,7 +1,7 @@
 # Callers that retry deadlock a link, or strand most of it
 
-Found by model testers on real processes: `two-retries-deadlock` in ../shared/bugs/record, and `waiting-callers-deadlock`, `refused-request-strands-slack`, `recall-spin`
-and `outage-spreads-to-healthy-link` in ../shared/bugs/stewards. The first four need no fault.
+Found by model testers on real processes: `two-retries-deadlock` in the `record` cases, and `waiting-callers-deadlock`, `refused-request-strands-slack`, `recall-spin`
+and `outage-spreads-to-healthy-link` in the `stewards` cases. The first four need no fault.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Routes were kept, or paid for, when nothing used them
 
-**Found by** model testers: `restart-keeps-every-old-list-of-links` and `idle-paths-fill-the-edge` in ../shared/bugs/admission, and a model tester of the clients with `events-kept-for-links`.
+**Found by** model testers: `restart-keeps-every-old-list-of-links` and `idle-paths-fill-the-edge` in the `admission` cases, and a model tester of the clients with `events-kept-for-links`.
 
 A route is a list of links and a class, and takes 1 to 4 KiB. All three bugs are about how long one is counted.
 

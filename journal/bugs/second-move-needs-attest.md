@@ -1,6 +1,6 @@
 # Two moves in a cluster of three needed `attest`
 
-Model testers found it: `kh4-move-in-three-needs-attest` in ../shared/bugs/known.
+Model testers found it: `kh4-move-in-three-needs-attest` in the `known` cases.
 
 **How it showed.** One edge was moved, and the next was stopped at once while the third was paused for 2.5 s. The steward then had no leader until `attest all`.
 

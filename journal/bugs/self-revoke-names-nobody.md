@@ -1,6 +1,6 @@
 # Revoking the token in use named no edge that still took it
 
-**Found by** a model tester: `self-revoke-names-nobody` in ../shared/bugs/guards.
+**Found by** a model tester: `self-revoke-names-nobody` in the `guards` cases.
 
 **How it showed.** `token revoke admin --dir prod`, with one edge paused, exited with 0 and named nobody.
 

@@ -1,6 +1,6 @@
 # A session guesses from the terms what has happened
 
-Found by model testers: `swap-moves-session`, `rename-ends-session`, `session-keeps-lost-rate` and `modifies-starve-renewal` in ../shared/bugs/clients. A model tester of the clients added
+Found by model testers: `swap-moves-session`, `rename-ends-session`, `session-keeps-lost-rate` and `modifies-starve-renewal` in the `clients` cases. A model tester of the clients added
 `timed-out-modify-ends-session.py` and `session-takes-anothers-id.py`.
 
 A session took any difference between a renewal's answer and its owner's last terms for a Modify that the disk had lost, and changed it back. But terms also differ after a rename, after the owner's own Modify that is

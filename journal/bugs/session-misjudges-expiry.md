@@ -1,6 +1,6 @@
 # A session misjudges its expiry
 
-Found by model testers: `session-outlives-expiry`, `session-born-lost` and `shared-backoff-starves-sessions` in ../shared/bugs/overlap, and `freeze-outlives-session` in ../shared/bugs/fleet. The tests are in `client/faults_test.go`.
+Found by model testers: `session-outlives-expiry`, `session-born-lost` and `shared-backoff-starves-sessions` in the `overlap` cases, and `freeze-outlives-session` in the `fleet` cases. The tests are in `client/faults_test.go`.
 
 **A slow wall clock** kept `Done` open 6 s too long after a repeated Reserve, which does not renew. `ReserveResponse.expires_in` now says how long is left, and the client reads no wall clock.
 Extending at once would need no field, but doubles the cost of every start, and has nothing to go by if the Extend is rejected. The field is not in `Reservation`, where it would make two answers about one reservation differ.

@@ -1,6 +1,6 @@
 # A new member behind a slow line never joined
 
-Model testers found it: `slow-learner-never-joins` in ../shared/bugs/backups.
+Model testers found it: `slow-learner-never-joins` in the `backups` cases.
 
 **How it showed.** With large books and 500 kbit/s to the only spare node, a steward sent 13 invitations and 4.7 MB in 85 s, and stayed a member short.
 

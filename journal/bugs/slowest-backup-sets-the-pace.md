@@ -1,6 +1,6 @@
 # A slow or failed backup held up an edge's compaction, orders and stop
 
-Found by model testers, in ../shared/bugs: admission/`slow-backup-stops-compaction`, fences/`slow-backup-stalls-fence-end`, disk/`backup-disk-blocks-stop` and disk/`large-book-stop`.
+Found by model testers, in their own cases: admission/`slow-backup-stops-compaction`, fences/`slow-backup-stalls-fence-end`, disk/`backup-disk-blocks-stop` and disk/`large-book-stop`.
 
 ## How it showed
 

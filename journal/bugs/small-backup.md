@@ -1,6 +1,6 @@
 # A backup read a whole copy into memory to lend it
 
-Known as KH9. Model testers showed it on real processes, in ../shared/bugs/known (`kh9-small-backup`).
+Known as KH9. Model testers showed it on real processes, in the `known` cases (`kh9-small-backup`).
 
 ## How it showed
 
@@ -35,7 +35,7 @@ It needs 1,300,000 reservations with ids of 126 bytes on a disk of 1 GiB. Since 
 The same fill with no limit on memory admits 1,300,000 on the commit before a3bba0e0, and 924,300 on that commit. The disks are the case's own, so the machine's free space plays no part.
 
 That is the margin's intended cost. With 1,300,000 the edge's log owned 659 MiB, and a copy can have only two thirds of an equal disk, which is 638 MiB.
-`kh9-small-backup-on-larger-disks.py` in `verify/known/cases` is the same case on disks of 2 GiB. On cadb773 the backup died 14 times, and on this version never.
+`kh9-small-backup-on-larger-disks.py` in `experiments/cases` is the same case on disks of 2 GiB. On cadb773 the backup died 14 times, and on this version never.
 
 ## Tests
 

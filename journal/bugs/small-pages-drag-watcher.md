@@ -1,6 +1,6 @@
 # Other watchers' small pages made a watcher lose events
 
-**Found by** a model tester: `small-pages-drag-watcher` in ../shared/bugs/clients.
+**Found by** a model tester: `small-pages-drag-watcher` in the `clients` cases.
 
 **How it showed.** At 10,000 events a second, beside 100 watchers with pages of 10, a watcher with the default size fell 9.7 s behind and ended with `out_of_range`.
 

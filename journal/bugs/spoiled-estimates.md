@@ -1,6 +1,6 @@
 # One slow refill or one refused request spoils an estimate
 
-Found by model testers on real processes: `kp1-link-full-on-empty-link` in ../shared/bugs/record, and `stale-retry-after` and `refused-request-spoils-power-loss` in ../shared/bugs/overlap.
+Found by model testers on real processes: `kp1-link-full-on-empty-link` in the `record` cases, and `stale-retry-after` and `refused-request-spoils-power-loss` in the `overlap` cases.
 The first had been seen by the independent fault check, and its cause only guessed.
 
 | How it showed | Cause | Fix |

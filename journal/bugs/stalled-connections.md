@@ -1,6 +1,6 @@
 # A connection that had stalled was never replaced
 
-**Found by** a model tester: `replaced-hung-machine-never-joins` and `stalled-connection-is-kept` in ../shared/bugs/stewards.
+**Found by** a model tester: `replaced-hung-machine-never-joins` and `stalled-connection-is-kept` in the `stewards` cases.
 
 **How it showed.** The replacement of a hung steward machine was still no member after 170 s, and an edge whose one flow had stalled in a proxy stayed cut off. In both cases any new connection worked.
 

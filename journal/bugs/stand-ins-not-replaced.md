@@ -1,6 +1,6 @@
 # Edges that stood in for steward machines were never replaced
 
-Model testers found it: ../shared/bugs/operator/members-not-replaced-before-machines-start.
+Model testers found it: the case `operator/members-not-replaced-before-machines-start`.
 
 Between the `apply` that lists the first steward machines and their start, the edges go on hosting each steward. But new members were drawn only from the machines. Replacing disks in turn, with no fault,
 took the members from 5 to 2, and then the books. `refound` refused too, and advised an `apply`, which needs that steward.

@@ -1,6 +1,6 @@
 # Idle edges' standbys keep a small link under 95%
 
-Found by a model tester on real processes: `idle-standbys-strand-a-link` in ../shared/bugs/fleet. The retrying callers of chaos met it again by themselves, with 11 edges on 40 Mbps.
+Found by a model tester on real processes: `idle-standbys-strand-a-link` in the `fleet` cases. The retrying callers of chaos met it again by themselves, with 11 edges on 40 Mbps.
 
 With 24 edges on 64 Mbps and two bands, emergency calls got `LINK_FULL` at 93.4%. The standbys are meant to take 2% of a link, but each was raised to two calls of 64 kbps whatever that added up to, and none is ever recalled.
 

@@ -1,6 +1,6 @@
 # `status` advised attesting an old copy
 
-**Found by** a model that diagnosed a chaos seed ([moves while shrinking](../moves-while-shrinking.md)). It is part of KA9 in ../shared/known-limits.md.
+**Found by** a model that diagnosed a chaos seed ([moves while shrinking](../moves-while-shrinking.md)). It is part of KA9 in the model testers' list of known limits.
 
 **How it showed.** One member of a pair was started from an old copy of its folder. The steward had no leader, and the only remedy that `status` named was `attest`, which would have been false.
 

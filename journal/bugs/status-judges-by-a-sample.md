@@ -1,6 +1,6 @@
 # `status` took a sample for the whole cluster
 
-Model testers of large fleets found three cases, in ../shared/bugs/fleet. Each needs about a hundred nodes, which no test of the operators' service had.
+Model testers of large fleets found three cases, in the `fleet` cases. Each needs about a hundred nodes, which no test of the operators' service had.
 
 | Case | How it showed | Cause |
 | --- | --- | --- |

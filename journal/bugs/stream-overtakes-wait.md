@@ -1,6 +1,6 @@
 # On a stream, an Extend overtook the Reserve before it
 
-**Found by** a model tester, with `stream-overtakes-wait` in ../shared/bugs/overlap. One stream sent a Reserve with a `wait` and then an Extend, for each of 300 ids. All were admitted, and about 200 Extends got `not_found`.
+**Found by** a model tester, with `stream-overtakes-wait` in the `overlap` cases. One stream sent a Reserve with a `wait` and then an Extend, for each of 300 ids. All were admitted, and about 200 Extends got `not_found`.
 
 **Cause.** An operation was held behind a waiting one only within one batch, and the Go client gives each stated `wait` a batch of its own.
 

@@ -1,6 +1,6 @@
 # A token for `Localhost` went to a proxy in the clear
 
-**Found by** model testers: `token-through-proxy` in ../shared/bugs/guards, and `token-leaves-loopback` in ../shared/bugs/clients.
+**Found by** model testers: `token-through-proxy` in the `guards` cases, and `token-leaves-loopback` in the `clients` cases.
 
 **How it showed.** With `HTTP_PROXY` or `HTTPS_PROXY` set, a command or the Go client sent its token in plain text to the proxy, if the address was written `http://Localhost:PORT`.
 

@@ -1,6 +1,6 @@
 # A trusted disk's proof did not move with its folder
 
-Found by model testers: `moved-after-power-loss-is-fenced` in ../shared/bugs/fences. A trusted edge lost power, started while cut off, and was then stopped cleanly and moved. 690 of 1,000 Mbps were fenced.
+Found by model testers: `moved-after-power-loss-is-fenced` in the `fences` cases. A trusted edge lost power, started while cut off, and was then stopped cleanly and moved. 690 of 1,000 Mbps were fenced.
 
 A run that no backup has vouched for writes no close record, since its log is all that it can be. That keeps a *closed* log's proof, which is in the log. A trusted disk's proof was in the folder's identity, which a move changes.
 

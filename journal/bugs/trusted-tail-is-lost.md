@@ -1,6 +1,6 @@
 # A trusted disk that lost its last write forgot admits
 
-Model testers found it: `ka3-trusted-disk-goes-back` in ../shared/bugs/known, with `MODE=tail` and `MODE=tail-cut`.
+Model testers found it: `ka3-trusted-disk-goes-back` in the `known` cases, with `MODE=tail` and `MODE=tail-cut`.
 
 **How it showed.** One power cut, on a disk that dropped the log's last synced write. Ten acknowledged admits gave `not_found`, nothing was fenced, and the link reached 110%.
 

@@ -1,6 +1,6 @@
 # An edge confirmed and extended what no quota covered
 
-Model testers found it twice: `dropped-ids-are-confirmed` in ../shared/bugs/fences, and `freeze-extends-reclaimed-quota` in ../shared/bugs/fleet.
+Model testers found it twice: `dropped-ids-are-confirmed` in the `fences` cases, and `freeze-extends-reclaimed-quota` in the `fleet` cases.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A node that cannot save a plan goes on with the old one
 
-Found by model testers on real processes: `full-disk-keeps-old-plan`, `stale-edge-books-removed-link` and `full-disk-leader-blocks-changes` in ../shared/bugs/plans.
+Found by model testers on real processes: `full-disk-keeps-old-plan`, `stale-edge-books-removed-link` and `full-disk-leader-blocks-changes` in the `plans` cases.
 
 ## How it showed
 

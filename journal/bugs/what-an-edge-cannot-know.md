@@ -1,6 +1,6 @@
 # Wrong answers that follow from deciding alone
 
-**Found by** model testers, who listed them from the documents in ../shared/known-limits.md (KA7, KA12, KB13 and KP2) and ../shared/promises.md (G11). They had no tests.
+**Found by** model testers, who listed them from the documents in their lists of known limits (KA7, KA12, KB13 and KP2) and of promises (G11). They had no tests.
 Each now has one that is expected to fail, in `internal/lab/sim/rig/undecidable_test.go`. For all but the last, two histories give the edge the same state and the same request, and call for different answers.
 
 | How it shows | The two histories | What could separate them, and why it is not built |

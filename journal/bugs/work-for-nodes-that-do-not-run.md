@@ -1,6 +1,6 @@
 # Founders and backups were chosen among nodes that did not run
 
-**Found by** model testers: `steward-founded-on-unstarted-nodes` and `first-of-a-batch-cannot-start` in ../shared/bugs/plans, and `retire-picks-dead-backup` in ../shared/bugs/fences.
+**Found by** model testers: `steward-founded-on-unstarted-nodes` and `first-of-a-batch-cannot-start` in the `plans` cases, and `retire-picks-dead-backup` in the `fences` cases.
 
 **How it showed.** A new steward was founded on five edges that were not installed yet, so a running edge rejected everything. The first of six added edges admitted nothing, since its backups were others of the six. And `retire` never ended, because the new backup was dead.
 

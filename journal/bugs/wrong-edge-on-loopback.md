@@ -1,6 +1,6 @@
 # `--edge e1` was answered by another edge
 
-**Found by** a model tester: `wrong-edge-on-loopback` in ../shared/bugs/guards.
+**Found by** a model tester: `wrong-edge-on-loopback` in the `guards` cases.
 
 **How it showed.** Every machine served its API on `127.0.0.1:7101`. On e0's machine, `release film --edge e1` reported success while the reservation stayed live, and `reserve --edge e1` booked on e0's link.
 

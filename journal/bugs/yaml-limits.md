@@ -1,6 +1,6 @@
 # The YAML reader's limits missed one shape, and the writer ignored them
 
-**Found by** a model tester: `one-line-eats-memory` and `printed-topology-is-refused` in ../shared/bugs/guards.
+**Found by** a model tester: `one-line-eats-memory` and `printed-topology-is-refused` in the `guards` cases.
 
 **How it showed.** `check` took 1.1 to 1.3 GiB for a file of 8 MiB that was one line of quoted words with no commas. And `apply` refused what `topology` printed, for an edge with 7,500 long paths or a label that held `%TAG !`.
 
