@@ -66,22 +66,13 @@ func (ps *parties) isProven(p *party) bool { return p != ps.strangers && p != ps
 
 // mayProve reports whether a call has a token that no node has accepted so far.
 func (ps *parties) mayProve(authorization string) bool {
-	return tokenIn(authorization) != "" && ps.of(authorization) == ps.strangers
-}
-
-// tokenIn is the same for all spellings of a header that a node takes.
-func tokenIn(authorization string) string {
-	scheme, token, _ := strings.Cut(authorization, " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return ""
-	}
-	return strings.TrimSpace(token)
+	return intake.BearerToken(authorization) != "" && ps.of(authorization) == ps.strangers
 }
 
 func (ps *parties) of(authorization string) *party {
 	ps.mu.RLock()
 	defer ps.mu.RUnlock()
-	if p := ps.proven[tokenIn(authorization)]; p != nil {
+	if p := ps.proven[intake.BearerToken(authorization)]; p != nil {
 		return p
 	}
 	return ps.strangers
@@ -89,7 +80,7 @@ func (ps *parties) of(authorization string) *party {
 
 // prove notes that a node has accepted a token.
 func (ps *parties) prove(authorization string) {
-	token := tokenIn(authorization)
+	token := intake.BearerToken(authorization)
 	if token == "" {
 		return
 	}

@@ -71,7 +71,7 @@ func (g *gateway) serve(w http.ResponseWriter, r *http.Request) error {
 	}
 	judged := r
 	// The library passes every GET, but the gate's books. A web server may pass on its viewer's origin, beside headers that no foreign page can add.
-	if r.URL.Path == gatePath && call.header(api.SubscriberHeader)+call.header(api.EdgeHeader)+tokenIn(call.header("Authorization")) == "" {
+	if r.URL.Path == gatePath && call.header(api.SubscriberHeader)+call.header(api.EdgeHeader)+intake.BearerToken(call.header("Authorization")) == "" {
 		judged = &http.Request{Method: http.MethodPost, URL: r.URL, Host: r.Host, Header: r.Header}
 	}
 	if g.origins.Check(judged) != nil {

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -138,7 +137,7 @@ func (g *guard) isOpen(need plan.Role) bool {
 }
 
 func (g *guard) callerWith(ctx context.Context, authorization string, need plan.Role) *caller {
-	if who := g.identify(bearerToken(authorization), need); who != &g.stranger {
+	if who := g.identify(intake.BearerToken(authorization), need); who != &g.stranger {
 		return who
 	}
 	return g.tokenless(ctx, authorization)
@@ -162,14 +161,6 @@ func isForOperators(need plan.Role) bool { return need == plan.RoleAdmin || need
 
 func (g *guard) operatorToken(token string) plan.Token {
 	return g.identify(token, plan.RoleOperate).Token
-}
-
-func bearerToken(authorization string) string {
-	scheme, token, _ := strings.Cut(authorization, " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return ""
-	}
-	return strings.TrimSpace(token)
 }
 
 // admit lets a call in, or refuses it, by its headers. The context that it returns says who calls.
@@ -209,7 +200,7 @@ func (g *guard) check(ctx context.Context, path, authorization string) (*caller,
 	if who := g.recognize(ctx, path, authorization); who != nil {
 		return who, nil
 	}
-	token, need := bearerToken(authorization), roleFor(path)
+	token, need := intake.BearerToken(authorization), roleFor(path)
 	var news planState
 	if token != "" {
 		news = g.planNews.look()

@@ -67,7 +67,7 @@ func forAdmin[Q, A any](routes routes, o *operator.Service, name string, method 
 		return method(ctx, request)
 	}), maxAdminBytes, options)
 	routes.post(name, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		handler.ServeHTTP(w, r.WithContext(operator.WithToken(r.Context(), bearerToken(r.Header.Get("Authorization")))))
+		handler.ServeHTTP(w, r.WithContext(operator.WithToken(r.Context(), intake.BearerToken(r.Header.Get("Authorization")))))
 	}))
 }
 
