@@ -32,11 +32,8 @@ type Slicer struct {
 	token               [1]byte
 }
 
-// NewSlicer lets so many goroutines go on after each look at the network.
-func NewSlicer(each int) (*Slicer, error) { return NewSlicerBehind(nil, each) }
-
-// NewSlicerBehind is NewSlicer for a crowd whose bursts make way for foreground work.
-func NewSlicerBehind(f *Foreground, each int) (*Slicer, error) {
+// NewSlicer lets so many goroutines go on after each look at the network. Their bursts make way for foreground work, unless f is nil.
+func NewSlicer(f *Foreground, each int) (*Slicer, error) {
 	in, out, err := os.Pipe()
 	if err != nil {
 		return nil, err

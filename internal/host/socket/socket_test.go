@@ -66,7 +66,7 @@ func TestACrowdLetsAConnectionBeHeard(t *testing.T) {
 	const crowd, each = 1000, 4
 	near, far := pair(t)
 	writer := must(Wrap(far)) // Its writes keep the processor, so the crowd cannot pass one that the system holds up.
-	slicer := must(NewSlicer(each))
+	slicer := must(NewSlicer(nil, each))
 	defer slicer.Close()
 	var served atomic.Int32
 	var all sync.WaitGroup

@@ -37,7 +37,7 @@ func NewWatcher(behind *Foreground, each int) (*Watcher, error) {
 		w.poller, err = w.set.SyscallConn()
 	}
 	if err == nil {
-		w.slicer, err = NewSlicerBehind(behind, each)
+		w.slicer, err = NewSlicer(behind, each)
 	}
 	if err != nil {
 		return nil, errors.Join(err, w.set.Close())

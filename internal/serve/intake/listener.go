@@ -84,7 +84,7 @@ func Listen(inner net.Listener, maxConnections int, strangers *Party, answers *s
 	})
 	var failed error
 	newTurns := func(behind *socket.Foreground, each int) *socket.Slicer {
-		turns, err := socket.NewSlicerBehind(behind, each)
+		turns, err := socket.NewSlicer(behind, each)
 		if failed = errors.Join(failed, err); err == nil {
 			parts = append(parts, turns)
 		}

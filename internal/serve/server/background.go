@@ -44,7 +44,7 @@ const (
 func newBackground() (*background, error) {
 	b := new(background)
 	var err error
-	b.slices, err = socket.NewSlicerBehind(&b.admits, 1)
+	b.slices, err = socket.NewSlicer(&b.admits, 1)
 	return b, err
 }
 
