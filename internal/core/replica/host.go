@@ -133,7 +133,7 @@ type Host struct {
 	longestTakeover time.Duration
 	orderTime       time.Duration
 	strainedUntil   unit.Mono
-	backlogAt       unit.Mono // The node last had more work than fits into a step then.
+	backlogAt       unit.Mono // The node last had more work than fits into a step then, or its disk may have until then.
 
 	// The host's clock leaves out the time for which the process was paused. What it did not
 	// hear meanwhile says nothing of its peers, and must not start elections or replacements.

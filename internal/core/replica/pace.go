@@ -20,7 +20,7 @@ import (
 //
 // Nor is a change of a large plan, which the Arbiter commits whole. Its members copy it in one step, and their other messages queue behind it:
 //  6. Followers wait at least as long as that takes, within the same bound.
-//  7. The sync of a large frame counts as a backlog.
+//  7. A sync says nothing of the disk for a while after a large frame, since the plan's log and a checkpoint write as much again.
 
 const (
 	// No commit is quicker than the leader's own sync. A disk is slow beside another if it takes
@@ -37,6 +37,7 @@ const (
 	longestRemorse   = 5 * time.Minute
 
 	largeFrame = 4 << 20 // A good disk takes over stuckSync for a few times this.
+	floodLasts = 3 * time.Second
 )
 
 // takeovers estimates how long each of a plan's stewards keeps a new leader busy.
@@ -75,7 +76,13 @@ func (h *Host) noteStrain() { h.strainedUntil = h.now.Add(h.forbearance(true)) }
 
 // NoteBacklog says that the node has ended a step with work left to do.
 func (h *Host) NoteBacklog() {
-	h.backlogAt = h.now
+	h.backlogAt = max(h.backlogAt, h.now)
+	h.noteStrain()
+}
+
+// noteFlood follows the writing of a large frame.
+func (h *Host) noteFlood() {
+	h.backlogAt = h.now.Add(floodLasts)
 	h.noteStrain()
 }
 

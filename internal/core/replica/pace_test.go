@@ -102,7 +102,15 @@ func TestOrderingALargePlanStartsNoElection(t *testing.T) {
 	c.run(time.Second)
 	c.wantLeaders(0)
 
-	first.crash()
+	first.stalledUntil = c.now.Add(300 * ms) // It saves it again once it is committed.
+	c.run(floodLasts)
+	c.wantLeaders(0)
+
+	first.syncTime = 200 * ms
+	c.await("a handover from a disk that stays slow", time.Second, func() bool { return c.leader() != nil && c.leader() != first })
+
+	c.leader().crash()
+	first.syncTime = 0
 	c.run(5 * ms)
 	c.awaitCommit(700 * ms)
 }

@@ -217,7 +217,7 @@ func (s *slot) write(f *Record) {
 	s.written++
 	whole, data := f.Snapshot != nil, codec.Marshal(f)
 	if len(data) >= largeFrame {
-		s.host.NoteBacklog()
+		s.host.noteFlood()
 	}
 	s.host.Env.Write(logOf(s.steward), disk.Frame{Base: whole, Trim: whole, Data: data})
 }
