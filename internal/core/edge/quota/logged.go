@@ -92,9 +92,9 @@ func (q *Accounts) newsAt(a *account) unit.Mono {
 
 func (q *Accounts) waitsToRide(now unit.Mono, a *account) bool { return a.news && now < q.newsAt(a) }
 
-// awaitLog comes before a report is made.
+// awaitLog comes before a report is made. No run spends the accounts of a closed log, and an offer waits for the close record.
 func (q *Accounts) awaitLog(a *account) {
-	if a.log.lowered {
+	if a.log.lowered && !q.log.Sealed() {
 		q.log.Touch()
 		a.gate = q.log.Latest()
 	}
