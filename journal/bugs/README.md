@@ -156,6 +156,7 @@ A story is listed once, under the subject of its title.
 - [A hung disk held up SIGTERM](a-hung-disk-held-up-sigterm.md)
 - [A log spoke for more than it knew, and its doubts outlasted better evidence](a-log-speaks-for-too-much.md)
 - [A loop of crashes grew the log until the edge could not start](crashes-grow-the-log.md)
+- [A muted leader panicked in its clean stop](a-muted-leader-panicked-in-its-stop.md)
 - [A new disk was never trusted](a-new-disk-was-never-trusted.md)
 - [A new folder's stamp vouched for old logs](a-new-folders-stamp-vouched-for-old-logs.md)
 - [A pause read as a failing disk](pause-reads-as-failing-disk.md)
