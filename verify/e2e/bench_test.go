@@ -15,6 +15,7 @@ import (
 	"headroom/internal/host/loopback"
 	"headroom/internal/lab/judge"
 	"headroom/internal/lab/scenario"
+	"headroom/verify/doors/rig"
 )
 
 func rejudge(t *testing.T, record string) (res judge.Result) {
@@ -27,7 +28,7 @@ func rejudge(t *testing.T, record string) (res judge.Result) {
 // benchPasses runs a small scenario, and judges its record again.
 func benchPasses(t *testing.T, name string, args ...string) judge.Result {
 	dir := t.TempDir()
-	t.Cleanup(func() { showLogs(t, filepath.Join(dir, "cluster/nodes/*/edge.log")) })
+	t.Cleanup(func() { rig.ShowLogs(t, filepath.Join(dir, "cluster/nodes/*/edge.log")) })
 	record, page := filepath.Join(dir, "record"), filepath.Join(dir, "report.html")
 	out, err := headroom(append([]string{
 		"bench", "--scenario", name, "--edges=6", "--rate=300", "--hold=10s", "--dir", filepath.Join(dir, "cluster"), "--record", record, "--report", page,

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,47 +16,26 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
 	"headroom/internal/config/topology"
-	"headroom/internal/host/bootmark"
 	"headroom/internal/lab/local"
 	"headroom/internal/lab/workload"
+	"headroom/verify/doors/rig"
 )
 
-// hung is how long to wait for what should take a moment, before calling it a hang.
-const hung = time.Minute
+const hung = rig.Hung
 
-// binary is headroom, built once for all tests.
-var binary string
+// These tests use the rig's functions on almost every line, so they have short names here.
+var (
+	binary string
 
-func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "headroom-e2e")
-	if err != nil {
-		panic(err)
-	}
-	defer func() { _ = os.RemoveAll(dir) }()
-	binary = filepath.Join(dir, "headroom")
-	if err := build(".", binary); err != nil {
-		panic(err)
-	}
-	// The edges' boot marks need a folder in memory, and killed edges would leave theirs behind.
-	if marks, err := os.MkdirTemp("/dev/shm", "headroom-e2e"); err == nil && os.Setenv(bootmark.DirVariable, marks) == nil {
-		defer func() { _ = os.RemoveAll(marks) }()
-	}
-	m.Run()
-}
+	check, unless    = rig.Check, rig.Unless
+	poll, eventually = rig.Poll, rig.Eventually
+)
+
+func TestMain(m *testing.M) { rig.Main(m, func() { binary = rig.Binary }) }
 
 // build makes the headroom program of the module that a folder is in.
 func build(dir, program string, flags ...string) error {
-	cmd := exec.Command("go", slices.Concat([]string{"build", "-trimpath", "-buildvcs=false", "-o", program}, flags, []string{"headroom/cmd/headroom"})...)
-	cmd.Dir, cmd.Env = dir, append(os.Environ(), "CGO_ENABLED=0")
-	out, err := cmd.CombinedOutput()
-	return unless(err == nil, "building %s: %v\n%s", program, err, out)
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
+	return rig.Build(dir, program, "headroom/cmd/headroom", flags...)
 }
 
 // noForks holds up other tests' new processes until its result is called. One that was forked while
@@ -68,28 +45,6 @@ func noForks() (allow func()) {
 	return syscall.ForkLock.RUnlock
 }
 
-// poll repeats f until it succeeds, and otherwise returns its last error.
-func poll(f func() error) error {
-	for deadline := time.Now().Add(hung); ; time.Sleep(20 * time.Millisecond) {
-		if err := f(); err == nil || time.Now().After(deadline) {
-			return err
-		}
-	}
-}
-
-func eventually(t *testing.T, f func() error) {
-	t.Helper()
-	check(t, poll(f))
-}
-
-// unless makes an error of a condition that does not hold.
-func unless(holds bool, format string, args ...any) error {
-	if holds {
-		return nil
-	}
-	return fmt.Errorf(format, args...)
-}
-
 func logHas(path, text string) error {
 	log, err := os.ReadFile(path)
 	return errors.Join(err, unless(bytes.Contains(log, []byte(text)), "%s does not have %q", path, text))
@@ -97,13 +52,7 @@ func logHas(path, text string) error {
 
 // headroom runs a command to its end, and returns all that it printed.
 func headroom(args ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), hung)
-	defer cancel()
-	out, err := exec.CommandContext(ctx, binary, args...).CombinedOutput()
-	if err != nil {
-		err = fmt.Errorf("headroom %s: %w\n%s", strings.Join(args, " "), err, out)
-	}
-	return string(out), err
+	return rig.Run(binary, args...)
 }
 
 func succeeds(t *testing.T, args ...string) string {
@@ -155,7 +104,7 @@ func spawnWith(t *testing.T, change func(*background), args ...string) *backgrou
 	check(t, b.Start())
 	t.Cleanup(func() {
 		_ = b.stop(syscall.SIGTERM)
-		showLogs(t, b.log)
+		rig.ShowLogs(t, b.log)
 	})
 	return b
 }
@@ -172,23 +121,10 @@ func (b *background) exit() error {
 	return b.Wait()
 }
 
-// showLogs prints the ends of the matching files if the test has failed.
-func showLogs(t *testing.T, pattern string) {
-	paths, _ := filepath.Glob(pattern)
-	for _, path := range paths {
-		if text, err := os.ReadFile(path); err == nil && t.Failed() {
-			t.Logf("%s:\n%s", path, text[max(0, len(text)-4000):])
-		}
-	}
-}
-
 func connect(t *testing.T, address string, options client.Options) *client.Client {
 	t.Helper()
 	options.Patience = hung
-	c, err := client.New(address, options)
-	check(t, err)
-	t.Cleanup(func() { _ = c.Close() })
-	return c
+	return rig.Connect(t, address, options)
 }
 
 // cluster is a local cluster, none of whose edges may crash.
@@ -200,14 +136,6 @@ type cluster struct {
 	clients map[string]*client.Client
 }
 
-// failer fails its test with whatever is written to it.
-type failer struct{ t *testing.T }
-
-func (f failer) Write(line []byte) (int, error) {
-	f.t.Error(string(line))
-	return len(line), nil
-}
-
 func startCluster(t *testing.T, network *topology.Topology) *cluster {
 	t.Helper()
 	return startClusterIn(t, t.TempDir(), binary, network)
@@ -215,17 +143,7 @@ func startCluster(t *testing.T, network *topology.Topology) *cluster {
 
 func startClusterIn(t *testing.T, dir, program string, network *topology.Topology) *cluster {
 	t.Helper()
-	c := &cluster{t: t, dir: dir, clients: map[string]*client.Client{}}
-	t.Cleanup(func() { showLogs(t, c.logOf("*")) })
-	ctx, cancel := context.WithTimeout(t.Context(), hung)
-	defer cancel()
-	var err error
-	c.Cluster, err = local.Start(ctx, local.Config{
-		Dir: c.dir, Topology: network, Binary: program,
-		Log: slog.New(slog.NewTextHandler(failer{t}, &slog.HandlerOptions{Level: slog.LevelError})),
-	})
-	check(t, err)
-	t.Cleanup(func() { check(t, c.Stop()) })
+	c := &cluster{Cluster: rig.StartLocal(t, dir, program, network), t: t, dir: dir, clients: map[string]*client.Client{}}
 	for _, e := range c.Edges() {
 		c.names, c.clients[e.ID] = append(c.names, e.ID), connect(t, e.API, client.Options{})
 	}

@@ -14,6 +14,7 @@ import (
 	"headroom/internal/lab/judge"
 	"headroom/internal/lab/scenario"
 	"headroom/internal/lab/workload"
+	"headroom/verify/doors/rig"
 )
 
 // inParts runs a workload of six edges in three parts, and returns the verdict and the cluster's folder.
@@ -21,7 +22,7 @@ import (
 func inParts(t *testing.T, w *workload.Workload) (judge.Result, string) {
 	dir := t.TempDir()
 	folder, cluster, record := filepath.Join(dir, "workload"), filepath.Join(dir, "cluster"), filepath.Join(dir, "record")
-	t.Cleanup(func() { showLogs(t, filepath.Join(cluster, "nodes/*/edge.log")) })
+	t.Cleanup(func() { rig.ShowLogs(t, filepath.Join(cluster, "nodes/*/edge.log")) })
 	check(t, w.Write(t.Context(), folder))
 	succeeds(t, "init", "--topology", filepath.Join(folder, "topology.yaml"), "--dir", cluster)
 

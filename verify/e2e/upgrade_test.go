@@ -1,8 +1,6 @@
 package e2e
 
 import (
-	"errors"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -12,16 +10,14 @@ import (
 	"headroom/client"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/lab/workload"
+	"headroom/verify/doors/rig"
 )
 
 // buildRelease builds a release from the repository's history.
 func buildRelease(t *testing.T, commit string) string {
-	dir := t.TempDir()
-	archive, program := filepath.Join(dir, "source.tar"), filepath.Join(dir, "headroom-"+commit)
-	if out, err := exec.Command("git", "-C", "../..", "archive", "-o", archive, commit).CombinedOutput(); err != nil {
-		t.Skipf("this checkout has no history that reaches %s, so only the simulator tests its folders: %v: %s", commit, err, out)
-	}
-	check(t, errors.Join(exec.Command("tar", "-xf", archive, "-C", dir).Run(), build(dir, program)))
+	dir := rig.ReleasedSource(t, commit)
+	program := filepath.Join(dir, "headroom-"+commit)
+	check(t, build(dir, program))
 	return program
 }
 

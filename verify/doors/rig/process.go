@@ -50,7 +50,7 @@ func Start(t *testing.T, program string, args ...string) *Process {
 	}()
 	t.Cleanup(func() {
 		_ = p.Stop(syscall.SIGTERM) // Many programs count that as a failure.
-		showLogs(t, p.Log)
+		ShowLogs(t, p.Log)
 	})
 	return p
 }
@@ -122,8 +122,8 @@ func (p *Process) AwaitListening(address string) {
 	})
 }
 
-// showLogs prints the ends of the matching files if the test has failed.
-func showLogs(t *testing.T, pattern string) {
+// ShowLogs prints the ends of the matching files if the test has failed.
+func ShowLogs(t *testing.T, pattern string) {
 	paths, _ := filepath.Glob(pattern)
 	for _, path := range paths {
 		if text, err := os.ReadFile(path); err == nil && t.Failed() {

@@ -1,4 +1,4 @@
-// Package rig runs a real cluster, its gateways and other people's programs, for the tests of the front doors.
+// Package rig runs a real cluster, its gateways and other people's programs, for the tests on real processes.
 package rig
 
 import (
@@ -18,6 +18,7 @@ import (
 
 	"headroom/client"
 	"headroom/internal/config/routing"
+	"headroom/internal/config/topology"
 	"headroom/internal/host/bootmark"
 	"headroom/internal/lab/local"
 	"headroom/internal/lab/workload"
@@ -29,9 +30,9 @@ const Hung = time.Minute
 // Binary is headroom, which Main builds once for all tests.
 var Binary string
 
-// Main is the body of a package's TestMain.
-func Main(m *testing.M) {
-	dir, err := os.MkdirTemp("", "headroom-doors")
+// Main is the body of a package's TestMain. Any preparations run once Binary is built.
+func Main(m *testing.M, preparations ...func()) {
+	dir, err := os.MkdirTemp("", "headroom-tests")
 	if err != nil {
 		panic(err)
 	}
@@ -41,15 +42,18 @@ func Main(m *testing.M) {
 		panic(err)
 	}
 	// The edges' boot marks need a folder in memory, and killed edges would leave theirs behind.
-	if marks, err := os.MkdirTemp("/dev/shm", "headroom-doors"); err == nil && os.Setenv(bootmark.DirVariable, marks) == nil {
+	if marks, err := os.MkdirTemp("/dev/shm", "headroom-tests"); err == nil && os.Setenv(bootmark.DirVariable, marks) == nil {
 		defer func() { _ = os.RemoveAll(marks) }()
+	}
+	for _, prepare := range preparations {
+		prepare()
 	}
 	m.Run()
 }
 
 // Build makes a program from a package or file of the module that a folder is in.
-func Build(dir, program, source string) error {
-	cmd := exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-o", program, source)
+func Build(dir, program, source string, flags ...string) error {
+	cmd := exec.Command("go", slices.Concat([]string{"build", "-trimpath", "-buildvcs=false", "-o", program}, flags, []string{source})...)
 	cmd.Dir, cmd.Env = dir, append(os.Environ(), "CGO_ENABLED=0")
 	out, err := cmd.CombinedOutput()
 	return Unless(err == nil, "building %s: %v\n%s", program, err, out)
@@ -81,14 +85,19 @@ func Unless(holds bool, format string, args ...any) error {
 	return fmt.Errorf(format, args...)
 }
 
-// Eventually repeats f until it succeeds, and ends the test if that takes longer than Hung.
+// Poll repeats f until it succeeds or Hung has passed, and returns its last error.
+func Poll(f func() error) error {
+	for deadline := time.Now().Add(Hung); ; time.Sleep(20 * time.Millisecond) {
+		if err := f(); err == nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+// Eventually ends the test if Poll fails.
 func Eventually(t *testing.T, f func() error) {
 	t.Helper()
-	err := f()
-	for began := time.Now(); err != nil && time.Since(began) < Hung; err = f() {
-		time.Sleep(20 * time.Millisecond)
-	}
-	Check(t, err)
+	Check(t, Poll(f))
 }
 
 // FreeAddress returns a host:port on loopback. The host is drawn from millions, so that nothing takes the port before it is used, or between two uses.
@@ -139,12 +148,18 @@ func StartCluster(t *testing.T, yaml string) *Cluster {
 	t.Helper()
 	network, err := routing.Parse("network.yaml", []byte(yaml))
 	Check(t, err)
-	c := &Cluster{t: t, Dir: t.TempDir()}
-	t.Cleanup(func() { showLogs(t, filepath.Join(c.Dir, "nodes", "*", "edge.log")) })
+	dir := t.TempDir()
+	return &Cluster{StartLocal(t, dir, Binary, network), dir, t}
+}
+
+// StartLocal runs a network in a folder with some build of headroom, until the test ends. An edge that crashes fails the test.
+func StartLocal(t *testing.T, dir, program string, network *topology.Topology) *local.Cluster {
+	t.Helper()
+	t.Cleanup(func() { ShowLogs(t, filepath.Join(dir, "nodes", "*", "edge.log")) })
 	ctx, cancel := context.WithTimeout(t.Context(), Hung)
 	defer cancel()
 	crashes := slog.New(slog.NewTextHandler(failer{t}, &slog.HandlerOptions{Level: slog.LevelError}))
-	c.Cluster, err = local.Start(ctx, local.Config{Dir: c.Dir, Topology: network, Binary: Binary, Log: crashes})
+	c, err := local.Start(ctx, local.Config{Dir: dir, Topology: network, Binary: program, Log: crashes})
 	Check(t, err)
 	t.Cleanup(func() { Check(t, c.Stop()) })
 	return c
