@@ -312,6 +312,7 @@ Chaos is the simulator with random faults, and the audit tests real processes. I
 - [The audit of the front door](audit-of-the-front-door.md)
 - [Auditing calls, pieces and groups that never renew](audit-of-calls-and-groups.md)
 - [The cases on real processes, after the rebuild of recovery](the-cases-after-the-rebuild.md)
+- [Eight known issues get Go tests](known-issues-in-go.md). They replace scripts that needed rigs from outside the project.
 - [Tests that failed by chance](flaky-tests.md). Most of them turned out to be the product's fault.
 - [Limits and bugs](limits-and-bugs.md). Sorting the known issues into assumptions and bugs.
 - [What became of the 81 known issues](fate-of-the-known-issues.md). Which of them the rebuilt recovery ended.
