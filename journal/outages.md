@@ -2,7 +2,7 @@
 
 ## The problem
 
-What was down lived in an operator's shell history. A model tester applied a cut with `route --down`, and found it nowhere in `status`. A colleague's next `apply` booked traffic back onto the cut fibre, and asked nothing.
+What was down lived in an operator's shell history. A model tester applied a cut with `route --down`, and found it nowhere in `status`. The next `apply`, as another operator would make it, booked traffic back onto the cut fibre, and asked nothing.
 After `link-down` on a ring, even a top-class call was refused although the other way round was empty. An alarm system's role could not reroute, and nothing could be planned.
 
 Most of this design was first built in commit 17c7af15, which was never released. Unless a figure is given, the alternatives below are arguments, and were not built.
@@ -24,7 +24,7 @@ Paths are a function of the inventory, the list of outages and the time at which
 ## A cluster without an inventory
 
 `route --down` labels the links that it avoids, since two plans alone cannot tell a forgotten cut from a repair. The first version asked only if a file put some links back while it took others out.
-That spared a repair the question, and let through the very case that had been reported: a colleague applies the whole network. Now every return to service asks. The price is a `--yes` in each repair.
+That spared a repair the question, and let through the very case that had been reported: another operator applies the whole network. Now every return to service asks. The price is a `--yes` in each repair.
 
 ## link-down
 

@@ -1,6 +1,6 @@
 # An edge never started while a late copy waited for an order
 
-**Found by** a chaos sweep, as `stuck`: seed 1205342 of a build between this round's fixes. No release has it.
+**Found by** a chaos sweep, as `stuck`: seed 1205342 of a build between two releases. No release has it.
 
 **How it showed.** An edge with a proof waited for ever for "a backup to confirm that its disk is current", although both backups answered.
 
