@@ -33,7 +33,7 @@ A clean stop has three moments that could fail a call.
 | --- | --- |
 | The new leader has yet to check in, and would reject with `CATCHING_UP`. | Its daemon holds requests, in order, for at most 1 s of the takeover. |
 | A batch has its errors inside a 200, where no proxy looks. | One that missed the leader altogether fails whole. The Go client sends the rest of any other again. |
-| A closed connection says nothing of its last calls. | The old leader goes on refusing for 500 ms. |
+| A closed connection says nothing of its last calls. | The old leader goes on refusing until the other half leads, and for 500 ms more. At first it was [only the 500 ms](the-third-check-of-0.9.0.md#a-clean-stop-refused-calls). |
 
 ## When to give up on the old leader
 

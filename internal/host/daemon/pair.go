@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"time"
 
 	"headroom/internal/core/call"
@@ -17,6 +18,8 @@ const (
 	// linger is how long a leader that has handed over goes on refusing calls. A refusal says that the call had
 	// no effect, which a closed connection does not, so callers can follow the lead without an error.
 	linger = 500 * time.Millisecond
+	// successorPatience is how long it first waits for the other half to lead. Callers keep trying it until then, and give up after so long.
+	successorPatience = 2 * time.Second
 )
 
 // pairing is what a driver keeps for an edge with a standby. The driver's lock guards it.
@@ -79,7 +82,7 @@ func (p *pairing) setPartner(next *plan.Plan, self unit.NodeID) {
 	}
 }
 
-// handOver closes the run. A leader whose standby takes over then goes on refusing calls for a while.
+// handOver closes the run. A leader whose standby takes over goes on refusing calls until a while after that.
 func (d *driver) handOver(deadline time.Time) {
 	relieved := false
 	d.closeRun(func(n *node.Node) {
@@ -88,6 +91,9 @@ func (d *driver) handOver(deadline time.Time) {
 		relieved = paired && !n.LeavesLogOpen()
 	}, deadline)
 	if relieved {
+		ctx, cancel := context.WithTimeout(context.Background(), min(successorPatience, time.Until(deadline)-linger-drainPatience))
+		defer cancel()
+		d.api.AwaitSuccessor(ctx)
 		time.Sleep(min(linger, time.Until(deadline)))
 	}
 }

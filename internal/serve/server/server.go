@@ -160,6 +160,9 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	return s.http1.Shutdown(ctx)
 }
 
+// AwaitSuccessor returns once the other half of the pair leads or is out of reach, or when ctx ends.
+func (s *Server) AwaitSuccessor(ctx context.Context) { s.operator.AwaitSuccessor(ctx) }
+
 // ServePeer answers another node's Backend.Call.
 func (s *Server) ServePeer(ctx context.Context, from unit.NodeID, question []byte) ([]byte, error) {
 	return s.operator.ServePeer(ctx, from, question)

@@ -273,16 +273,20 @@ func awaitRelease(ctx context.Context, edge *client.Client, id string) error {
 	return errors.New("the watch has ended")
 }
 
-func TestHAProxyFollowsTheLeaderByItsHealth(t *testing.T) {
-	haproxy := rig.Installed(t, "haproxy")
-	n, front := start(t, topology), rig.FreeAddress(t)
+// startHAProxy runs the example's configuration in front of two halves, and returns its URL.
+func startHAProxy(t *testing.T, ownURL, standbyURL string) string {
+	haproxy, front := rig.Installed(t, "haproxy"), rig.FreeAddress(t)
 	example, err := os.ReadFile("../../../examples/haproxy-pair.cfg")
 	rig.Check(t, err)
-	address := func(half string) string { return strings.TrimPrefix(n.url(half), "http://") }
-	config := strings.NewReplacer("127.0.0.1:7001", front, "127.0.0.1:7002", rig.FreeAddress(t), "127.0.0.1:7101", address(own), "127.0.0.1:7201", address(standby)).Replace(string(example))
+	address := func(url string) string { return strings.TrimPrefix(url, "http://") }
+	config := strings.NewReplacer("127.0.0.1:7001", front, "127.0.0.1:7002", rig.FreeAddress(t), "127.0.0.1:7101", address(ownURL), "127.0.0.1:7201", address(standbyURL)).Replace(string(example))
 	rig.Start(t, haproxy, "-db", "-f", rig.WriteFile(t, "haproxy.cfg", config)).AwaitListening(front)
+	return "http://" + front
+}
 
-	tr := n.startTraffic(map[string]way{"haproxy": inJSON("http://" + front)})
+func TestHAProxyFollowsTheLeaderByItsHealth(t *testing.T) {
+	n := start(t, topology)
+	tr := n.startTraffic(map[string]way{"haproxy": inJSON(startHAProxy(t, n.url(own), n.url(standby)))})
 	for range 2 {
 		leader := n.paired()
 		if text, err := get(t.Context(), n.url(other[leader])+"/healthz"); err == nil || text != "standing by: "+leader+" leads\n" {
