@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
@@ -23,6 +24,7 @@ import (
 const (
 	// reroutePatience leaves a command the time to hear that its links are declared.
 	reroutePatience = 2 * time.Second
+	reroutePause    = 200 * time.Millisecond
 	// declaredPoll is how soon the leader finds a declaration of which nobody could tell it.
 	declaredPoll = 5 * time.Second
 	// declaredAuthor is no name that a token can have.
@@ -37,17 +39,31 @@ func (s *Service) rerouteDeclared(ctx context.Context, names []string) *v1.SetLi
 	}
 	ctx, cancel := context.WithTimeout(ctx, reroutePatience)
 	defer cancel()
-	leader, err := s.arbiter(ctx)
-	if err == nil {
-		_, err = s.askPatiently(ctx, leader.from, question{Topic: topicDeclared, Links: names})
-	}
+	err := s.tellDeclared(ctx, names)
 	if !p.HasInventory() { // The paths have followed by themselves.
 		return &v1.SetLinkStateResponse{}
+	}
+	for code := status.Code(err); (code == codes.Unavailable || code == codes.Aborted) && ctx.Err() == nil; {
+		select { // An election or another change may be under way.
+		case <-time.After(reroutePause):
+			if again := s.tellDeclared(ctx, names); again == nil || ctx.Err() == nil {
+				err, code = again, status.Code(again)
+			}
+		case <-ctx.Done():
+		}
 	}
 	if err != nil {
 		return &v1.SetLinkStateResponse{NotRerouted: status.Convert(err).Message()}
 	}
 	return &v1.SetLinkStateResponse{Rerouted: true}
+}
+
+func (s *Service) tellDeclared(ctx context.Context, names []string) error {
+	leader, err := s.arbiter(ctx)
+	if err == nil {
+		_, err = s.askPatiently(ctx, leader.from, question{Topic: topicDeclared, Links: names})
+	}
+	return err
 }
 
 // followDeclared makes the outages of some links agree with their stewards.
