@@ -2,7 +2,9 @@ package outages
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -256,18 +258,25 @@ func TestTheWebhookRefusesWhatItCannotTake(t *testing.T) {
 		{noc, "", `{"alerts":[` + storm + alert("CROSS") + `]}`, http.StatusNoContent},
 		{noc, "", `{"alerts":[` + unmarked("A3") + `,` + unmarked("NOWHERE") + `]}`, http.StatusBadRequest},
 	} {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url+try.query, strings.NewReader(try.body))
-		rig.Check(t, err)
-		request.Header.Set("Content-Type", "application/json")
-		if try.token != "" {
-			request.Header.Set("Authorization", "Bearer "+try.token)
-		}
-		answer, err := http.DefaultClient.Do(request)
-		rig.Check(t, err)
-		rig.Check(t, answer.Body.Close())
-		if answer.StatusCode != try.want {
-			t.Errorf("%s%.200s gets %s, and not %d", try.query, try.body, answer.Status, try.want)
-		}
+		rig.Eventually(t, func() error {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url+try.query, strings.NewReader(try.body))
+			rig.Check(t, err)
+			request.Header.Set("Content-Type", "application/json")
+			if try.token != "" {
+				request.Header.Set("Authorization", "Bearer "+try.token)
+			}
+			answer, err := http.DefaultClient.Do(request)
+			rig.Check(t, err)
+			why, err := io.ReadAll(answer.Body)
+			rig.Check(t, errors.Join(err, answer.Body.Close()))
+			if answer.StatusCode == http.StatusServiceUnavailable { // An election gives this, and Alertmanager repeats the notification.
+				return fmt.Errorf("%s%.200s gets %s", try.query, try.body, why)
+			}
+			if answer.StatusCode != try.want {
+				t.Errorf("%s%.200s gets %s, and not %d", try.query, try.body, answer.Status, try.want)
+			}
+			return nil
+		})
 	}
 	if all := c.outages(); len(all) != 3 || all[0].Name != "A3" || all[1].Name != "CROSS" || all[2].Name != "A3" {
 		t.Errorf("the outages are %v", all)

@@ -154,7 +154,9 @@ func TestACancelWhileAnEarlyAnswerWaitsEndsTheCall(t *testing.T) {
 
 func TestTheCalleeOfARefusedEarlyAnswerIsCancelled(t *testing.T) {
 	n, _, p := startProxy(t)
-	p.call(dials(home)+isRefused, remembersInvite+replies(progress, ";tag=bob", sdp("127.0.0.1", 1, 20_000))+isCancelled)
+	// Two of Kamailio's processes see the early answer, and each may send the transaction's CANCEL. SIP takes the second for a repeat, and sipp does not.
+	mayRepeat := strings.Replace(isCancelled, hears("ACK"), `<recv request="CANCEL" optional="true"/>`+hears("ACK"), 1)
+	p.call(dials(home)+isRefused, remembersInvite+replies(progress, ";tag=bob", sdp("127.0.0.1", 1, 20_000))+mayRepeat)
 	p.finish()
 	n.holds("")
 }
