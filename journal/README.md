@@ -279,6 +279,7 @@ The [bug stories](bugs/README.md) have an index of their own, and [experiments](
 - [Renewed certificates travel over the peer connections](renewing-over-peers.md). Renewing certificates without copying files.
 - [A cluster's folder from a backup signs bad certificates](a-stale-folder-signs.md). `cert renew` checks that its folder is current. **Partly superseded** by [Six wrong answers to operators](wrong-answers-to-operators.md). It no longer goes on unasked when no node answers.
 - [Trying the manual from a fresh clone](first-use.md). What the first model tester to follow the manual met.
+- [A stranger follows the manual](a-stranger-follows-the-manual.md). What stopped a model tester that had only the archive of 0.9.0, and what was rewritten.
 - [What a second user found](second-use.md). Faults on real processes that the simulator had passed.
 - [Where the manual disagreed with itself](where-the-manual-disagreed.md). 38 places in the manual of 0.7.0, and how each was settled.
 - [Contradictions in the manual](contradictions-in-the-manual.md). 32 places in an earlier manual, and how they came about.

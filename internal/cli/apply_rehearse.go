@@ -247,6 +247,7 @@ func (w *whatIf) String() string {
 			t.row(cmp.Or(s.Class, "all"), roundedRate(float64(s.Kbps)), strconv.Itoa(s.Reservations))
 		}
 		_ = t.end()
+		text.WriteString("That is the bandwidth which lacks room. A reservation is stranded whole, so the real figure can be higher.\n")
 	}
 	switch {
 	case text.Len() > 0:

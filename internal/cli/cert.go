@@ -109,6 +109,7 @@ The steps are in docs/operating/incidents/dead-disk.md.`,
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), args[1])
+			cmd.PrintErrf("That folder has a new certificate for %s, and no data. Move it to the node's machine, and start the node from it.\n", args[0])
 			warnOfSigner(cmd, cluster.Cluster, f.validity())
 			return nil
 		},

@@ -16,6 +16,8 @@ func (s *checkSummary) printThin(out io.Writer) error {
 		return err
 	}
 	fmt.Fprintf(out, "Thin links for requests of up to %s: %d.\n", largest, len(s.Thin))
+	fmt.Fprintln(out, "A thin link is small for the number of edges that share it. Once it is fuller than its last column says, it can\n"+
+		"reject a request that would fit. For other links that figure is 95%. See docs/concepts/false-rejects.md.")
 	severe := slices.DeleteFunc(slices.Clone(s.Thin), func(l checkThin) bool { return !l.Severe })
 	mild := slices.DeleteFunc(slices.Clone(s.Thin), func(l checkThin) bool { return l.Severe })
 	if err := printThinLinks(out, "These have less than ten such requests for each sharer, and can reject well before they are full. Widen them first.", severe); err != nil {

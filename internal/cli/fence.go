@@ -300,7 +300,7 @@ func fencesOf(edge *v1.GetEdgeResponse, err error) ([]frozen, error) {
 }
 
 func printFrozen(a *admin, found []frozen) error {
-	t := newTable(a.cmd.ErrOrStderr(), "EDGE", "STATE", "RESERVATIONS", "RESTORED LOG REACHES", "FENCE", "LAST HEARD BEFORE", "FREED ANYWAY", "NOW")
+	t := newTable(a.cmd.ErrOrStderr(), "EDGE", "STATE", "RESERVATIONS", "RESTORED LOG REACHES", "FENCE", "LAST HEARD BEFORE", "ENDS BY ITSELF", "NOW")
 	for _, f := range found {
 		e := f.running
 		if e == nil {

@@ -56,8 +56,9 @@ func looksAtAHealthyCluster(r *reader) {
 func declaresAnOutage(r *reader) {
 	r.has(block(r.t, "operating/modelling.md", "max_ttl"))
 	r.reserves("film", "olt-1", "--path vod --rate 6Gbps")
-	r.runs("outage add", "OVERFILLED")
+	r.runs("outage add", "OVERFILLED", "stranded whole")
 	r.watches("list --stranded", "film")
+	r.sees("headroom status", r.page.name)
 	r.runs("outage end")
 	r.watches("headroom status", allWell)
 	r.sees("headroom extend film --edge olt-1 --ttl 2h", "CKT-1/olt-1")
@@ -77,9 +78,9 @@ func declaresALinkDown(r *reader) {
 func replacesADeadDisk(r *reader) {
 	r.hasAFilm(trusted + manualsNetwork)
 	r.do(workload.Kill, "edge-001")
-	r.runs("cert issue")
+	r.runs("cert issue", "a new certificate for edge-001")
 	r.installs("edge-001")
-	r.watches("status edge-001", "fenced")
+	r.watches("status edge-001", "old quota is fenced")
 	r.watches("headroom list", "film")
 	r.runs("fence end", "have ended")
 	r.hasRecovered()

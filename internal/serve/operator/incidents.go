@@ -7,6 +7,7 @@ const (
 	backupPage      incidentPage = "docs/operating/incidents/waiting-for-a-backup.md"
 	deadEdgePage    incidentPage = "docs/operating/incidents/dead-edge.md"
 	fencedEdgePage  incidentPage = "docs/operating/incidents/fenced-edge.md"
+	fibreCutPage    incidentPage = "docs/operating/incidents/fibre-cut.md"
 	fullDiskPage    incidentPage = "docs/operating/incidents/full-disk.md"
 	lostStandbyPage incidentPage = "docs/operating/incidents/lost-standby.md"
 	noLeaderPage    incidentPage = "docs/operating/incidents/no-leader.md"

@@ -168,8 +168,8 @@ func leaderless(s *v1.Steward, c *v1.GetClusterResponse, silent []string) *v1.Pr
 	case missing > len(s.Dark):
 		p.Remedy = "Too few replicas are left. " + refound
 	case missing > 0:
-		p.Remedy = fmt.Sprintf("Power up at least %d of %s, or reconnect %s to them. If they run, see whether its log says that they are on another release. "+
-			"If their disks are lost, %s", missing, dark, c.SeenFrom, unlessReplaced())
+		p.Remedy = fmt.Sprintf("Power up at least %d of %s, or reconnect %s to them. If they run, see whether the log of %s says that they are on another release. "+
+			"If their disks are lost, %s", missing, dark, c.SeenFrom, c.SeenFrom, unlessReplaced())
 	case len(s.Waiting) > 0 && len(s.Dark) > 0:
 		p.Remedy = fmt.Sprintf("Power up %s; one may be enough. Otherwise %s%s, and the members that do not answer are gone for good too (%s), %s", dark, attest, oldCopy, dark, lastResort())
 	case len(s.Waiting) > 0:
@@ -235,7 +235,7 @@ func silentProblems(unsure bool) []edgeProblem {
 		has:  func(e *v1.EdgeSummary) bool { return dark(e) && holds(e) },
 		text: "These edges are silent", cost: "Their quota is frozen.", critical: true, freezes: true, page: deadEdgePage,
 		remedy: func(names []string) string {
-			return fmt.Sprintf("Power up or reconnect them. If one stays down, you can free its quota with 'headroom fence end %s'. That ends its reservations, "+
+			return fmt.Sprintf("Power up or reconnect them, or replace a lost disk or machine. If one stays down, you can free its quota with 'headroom fence end %s'. That ends its reservations, "+
 				"so first make sure that its machine is off and that its traffic has stopped.", edgeTarget(names, "EDGE"))
 		},
 	}, {

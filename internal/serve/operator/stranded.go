@@ -74,7 +74,7 @@ func strandedProblem(c *v1.GetClusterResponse) edgeProblem {
 		text += ", with " + topology.FormatCapacity(topology.RoundCapacity(rate)) + ","
 	}
 	return edgeProblem{
-		has: has, text: text + " at these edges", critical: true,
+		has: has, text: text + " at these edges", critical: true, page: fibreCutPage,
 		cost:   "A stranded reservation has no room on the links that its traffic now takes. Its session ends unless room comes free.",
 		remedy: fixed("'headroom list --stranded' names them. Mend the link, make room on their paths' new links, or have their callers lower or release them."),
 	}
