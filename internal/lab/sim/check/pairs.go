@@ -137,10 +137,15 @@ func (c *Checker) Insists(m *world.Machine) {
 	c.insisting[m] = insistence{len(c.edge(m.ID).runs), math.MaxUint64}
 }
 
-// GivesUp is Insists for an operator's order that names a run. It excuses nothing once home has checked a later one in.
+// GivesUp is Insists for an operator's order that names a run. It excuses nothing once home has checked a later one in,
+// unless home has been refounded since, and so cannot tell of that one.
 func (c *Checker) GivesUp(m *world.Machine, newest unit.RunNumber) {
 	e := c.edge(m.ID)
-	if !slices.ContainsFunc(slices.Collect(maps.Values(e.latest)), func(run unit.Mark) bool { return run.Number > newest }) {
+	home, _ := c.plan.Home(e.id)
+	outdates := func(run unit.Mark) bool {
+		return run.Number > newest && run.Number.Generation() >= c.plan.Stewards[home].Generation
+	}
+	if !slices.ContainsFunc(slices.Collect(maps.Values(e.latest)), outdates) {
 		c.ExcuseOn(m)
 		c.insisting[m] = insistence{len(e.runs), newest}
 	}

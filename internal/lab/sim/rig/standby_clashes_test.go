@@ -377,3 +377,20 @@ func TestOnlyTheHalfThatLeadsUnpairedGoesOnAlone(t *testing.T) {
 		c.hasLostNothing(0)
 	})
 }
+
+// The order names no run, since neither the empty half nor its home knows of one.
+func TestAnEmptyHalfGivesTheOtherUpAtARefoundedHome(t *testing.T) {
+	couples(t, plan.TrustAlways, func(c *couple) {
+		c.Run(2 * time.Second) // The backups have the admit by then.
+		c.own.PowerOff()
+		c.loseDisk(c.standby)
+		home, _ := c.Plan().Home(pairedEdge)
+		c.refound(home, c.site()...)
+		c.StartOn(c.standby)
+		c.within(10*time.Second, "it waits for the other half", c.awaits(c.standby.ID, c.own.ID))
+		c.giveUpOtherHalf(c.standby)
+		c.promise(c.Check.Insisting(c.standby), check.NeedlessBreak, "the checker takes the order for outdated")
+		c.within(10*time.Second, "it is ready", c.ready(c.standby.ID))
+		c.hasLostNothing(1)
+	})
+}
