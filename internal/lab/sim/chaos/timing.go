@@ -67,6 +67,7 @@ func (t *trial) runFastAlike() {
 	reboots, slews := pick(t.rand, 0, 0.5, 1, 1), t.chance(0.3)
 	t.Logf("FAULT the wall clocks of %v run ahead by %v, slewed: %v", fast, step, slews)
 	t.counts[fastAlike]++
+	t.Check.ClocksRunAhead(step)
 	for _, id := range fast {
 		if clock := &t.Machines[id].Clock; slews {
 			clock.Slew(chronySlew)

@@ -68,6 +68,7 @@ type Checker struct {
 	proposed    []*plan.Plan
 	foreseenAt  map[plan.Crossing]unit.Time
 	refoundedAt unit.Time // a refounded steward last committed its first entry then
+	fast        fastClocks
 	dormant     map[*world.Machine]*process
 	excuses     map[*world.Machine]*excuse
 	insisting   map[*world.Machine]insistence

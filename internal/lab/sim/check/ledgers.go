@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"time"
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
@@ -133,17 +134,32 @@ func (c *Checker) compare(old, v *view.Steward) {
 		case now.Epoch == was.Epoch && now.Soon != 0 && now.Soon < was.Soon:
 			c.Fail(EarlyReclaim, "s%d brought the short horizon of n%d forward by %v", v.Steward, now.Node, was.Soon.Sub(now.Soon))
 		case now.Epoch == was.Epoch || was.Quota == 0:
-		case was.Soon != 0 && c.world.Time() >= was.Soon && now.Heard.Incarnation == was.Heard.Incarnation: // The edge's cover shows whether too much has gone.
+		case was.Soon != 0 && c.hasPassed(was.Soon, c.plan.ShortTTL) && now.Heard.Incarnation == was.Heard.Incarnation: // The edge's cover shows whether too much has gone.
 			c.Counts.Shrinks++
 		case now.Fenced:
 			c.Counts.Fences++
 			c.checkFence(v.Steward, c.edge(now.Node))
-		case c.world.Time() >= was.Horizon:
+		case c.hasPassed(was.Horizon, c.plan.MaxTTL):
 			c.Counts.Reclaims++
 		case now.Heard == was.Heard && !c.edge(now.Node).forfeited:
 			c.Fail(EarlyReclaim, "s%d took the quota of the silent n%d %v before its horizon", v.Steward, now.Node, was.Horizon.Sub(c.world.Time()))
 		}
 	}
+}
+
+// fastClocks says that many wall clocks have been ahead since a time, by no more than a lead.
+type fastClocks struct {
+	since unit.Time
+	lead  time.Duration
+}
+
+// ClocksRunAhead notes that from now on stewards may state their deadlines by such clocks.
+func (c *Checker) ClocksRunAhead(lead time.Duration) { c.fast = fastClocks{c.world.Time(), lead} }
+
+// hasPassed reports whether a deadline's term, which is a ttl and the lease, has run in true time.
+// Only one that lies over a term past the clocks' going wrong was stated by them, and so is later than it means.
+func (c *Checker) hasPassed(stated unit.Time, ttl time.Duration) bool {
+	return c.world.Time() >= max(stated.Add(-c.fast.lead), min(stated, c.fast.since.Add(ttl+c.plan.Lease)))
 }
 
 // checkGains fails if an edge's charges on a resource have risen, unless all the charges then fit. A
