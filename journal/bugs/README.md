@@ -436,6 +436,7 @@ A story is listed once, under the subject of its title.
 - [A restore by rsync passed for the trusted disk](an-rsync-restore-passed-for-the-trusted-disk.md)
 - [A second refounding brought back reservations that an operator had dropped](second-refounding-revives-dropped.md)
 - [A steward that was refounded on edges fenced only their own links](refounded-by-an-outline.md)
+- [A replaced half that ran on broke its pair (open)](a-replaced-half-broke-its-pair.md)
 - [A run could never pair, because its home had not numbered it](home-had-not-numbered-the-run.md)
 - [A steward's only member and its clone both granted](lone-member-cloned.md)
 - [A stray heartbeat lifted an original over its bar](a-stray-heartbeat-lifted-an-original-over-its-bar.md)
@@ -790,6 +791,7 @@ A story is listed once, under the subject of its title.
 - [The audit counted an id as live between two of its uses](a-starved-load-reused-its-ids.md)
 - [The checker believed a deposed leader that the edge was still paired](a-deposed-leader-passed-for-paired.md)
 - [The checker called two rightful breaks needless](two-breaks-that-were-called-needless.md)
+- [The checker read a fast clock's deadline as true time](a-fast-clocks-deadline-was-read-as-true.md)
 - [The checker saw only part of a new limit's quota](the-checker-halved-a-new-limits-quota.md)
 - [The checker took an old disk's lone run for a part of a backup's copy](an-old-disks-lone-run-ranked-inside-a-copy.md)
 - [The checker took the origin of a wait for a term](the-checker-took-a-waits-origin-for-a-term.md)

@@ -16,3 +16,9 @@ An original had gone on alone, while its replacement broke as run 4. The origina
 
 The checker lets an edge's other machines break once whenever a new run leaves them behind. It did that when the original's run began, and the replacement's first break had used it up. But a run that goes on alone gets its place in the order only with its number.
 The checker now does so then too, if that number is higher than any other run's. Three cases in `TestEachBreakAndEachExitNeedsAFault` show that a second break still fails beside an original that has no number, or an earlier one.
+
+## A third: an order at a refounded home
+
+Seed 701500855 ended in `worse-log` at 0d1f05f0. An operator had given up a dark half, and the empty one broke from a backup's shorter copy, as that order says it will.
+An order names the newest run that was shown, and the checker ignored it if home had ever checked in a later one. But home had been refounded, so neither it nor the empty half knew of any run. The checker now counts only the runs of home's present generation.
+`TestAnEmptyHalfGivesTheOtherUpAtARefoundedHome` failed before.
