@@ -37,11 +37,14 @@ The whole CI ran twice beside other work, at load averages of up to 170, and the
 | The webhook answered 503. | The steward's lead had passed 50 ms after a change. Alertmanager repeats such a notification, so the test now does. Waiting at the gateway would keep it on a node that may be cut off. |
 | A token's change met an unfinished proposal. | The command had tried for its 10 s, through four elections, and no node had adopted the change. This was not reproduced, and nothing was changed. |
 
-Later runs, with 8 to 16 tests at once on four busy cores, found three more.
+Later runs, with 8 to 48 tests at once on four busy cores, found more.
 
 | Failure | What it was |
 | --- | --- |
 | The deployment page's `status` named problems just after it had named none, in 2 of 3 runs. | Each edge keeps its view for 900 ms, and the command asks any edge. The test now waits for each edge's view. |
+| The start page's rejection did not match, in 1 of 8 runs. | The test passed over a time to retry of `48ms`, but not one of `1.698s`. |
+| The start page's first reservation was rejected, in 2 of 8. | Quota took longer than the command's 2 s. The test now tries again when the message says that quota is on its way. |
+| A recipe fell back to its second option, in 1 of 14. | Its wait of 200 ms ran out. The tests of the callers' pages now make each such wait 10 s. |
 | sipp's callee failed on a second CANCEL. | The example hands an early answer to Kamailio twice, and probably each copy drew a CANCEL. SIP allows the repeat, so that script now does. |
 | The storm of wishes played 5 and 7 times, where the test wants 10. | The cores also ran the scripts that flood a node. It played 39 to 57 times in 18 other runs, so the limit stands. |
 

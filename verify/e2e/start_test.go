@@ -12,7 +12,7 @@ import (
 var (
 	consoleBlock = regexp.MustCompile("(?s)```console\n(.*?)```")
 	// Times, ports and shares differ from run to run.
-	incidental = regexp.MustCompile(`\d{4}-\S+Z \(in \w+\)|after \w+;|127.0.0.1:\d+| \([\d.]+%\)`)
+	incidental = regexp.MustCompile(`\d{4}-\S+Z \(in \w+\)|after \S+;|127.0.0.1:\d+| \([\d.]+%\)`)
 	inMbps     = regexp.MustCompile(`^[\d.]+Mbps$`)
 )
 
@@ -76,11 +76,14 @@ func TestTheStartPageFromTopToBottom(t *testing.T) {
 			}
 			return command.matches(string(output))
 		}
-		// A reader gives an order once, and looks again only where the page says to wait.
-		if verb := command.args[0]; verb == "link" || verb == "status" {
-			eventually(t, run)
-		} else {
-			check(t, run())
-		}
+		// A reader gives an order once, and again only where the page says to wait, or the edge says that quota is on its way.
+		looks := command.args[0] == "link" || command.args[0] == "status"
+		eventually(t, func() error {
+			err := run()
+			if err != nil && !looks && !strings.Contains(err.Error(), "has asked for more. Try again") {
+				t.Fatal(err)
+			}
+			return err
+		})
 	}
 }

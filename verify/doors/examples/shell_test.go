@@ -55,9 +55,12 @@ func (s *shell) write(name, text string) {
 	rig.Check(s.t, os.WriteFile(filepath.Join(s.dir, name), []byte(text), 0o600))
 }
 
+// patient lengthens the pages' waits for quota, which is a steward's commit. The other tests can keep the disk busy for longer.
+var patient = strings.NewReplacer(`"wait":"0.2s"`, `"wait":"10s"`, `"wait":"1s"`, `"wait":"10s"`, `"wait":"2s"`, `"wait":"10s"`, "--wait 200ms", "--wait 10s")
+
 func (s *shell) arguments(script string) []string {
 	const setUp = `cd "$0"; PATH=$1:$PATH:/usr/sbin; export XDG_CACHE_HOME=$0/cache; trap 'echo ` + failed + "' ERR\n"
-	return []string{"-c", setUp + s.prelude + script + "\nwait", s.dir, filepath.Dir(rig.Binary)}
+	return []string{"-c", setUp + s.prelude + patient.Replace(script) + "\nwait", s.dir, filepath.Dir(rig.Binary)}
 }
 
 // start leaves a script running until the test ends, with whatever it puts in the background.
