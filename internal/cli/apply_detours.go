@@ -27,7 +27,7 @@ func (p *proposal) deriveWithDetours(old *plan.Plan, unreachable []string) (*pla
 	}
 	next := *derived
 	if placement.CopyCharges(old, &next, books); !next.HasInventory() {
-		placement.SpareThoseInTouch(&next, silent)
+		placement.SpareThoseInTouch(&next, books, silent)
 	}
 	return &next, placement.CheckSize(&next)
 }

@@ -140,11 +140,21 @@ func CopyCharges(old, next *plan.Plan, books Books) {
 	keepDetours(next)
 }
 
-// SpareThoseInTouch leaves a change's own detours only to the edges that are named as silent. If there are none, no second plan need follow it.
-func SpareThoseInTouch(next *plan.Plan, silent []string) {
-	next.Detours = slices.DeleteFunc(next.Detours, func(d plan.Detour) bool {
-		return d.Since.Version == next.Version && !slices.Contains(silent, next.Nodes[d.Node].Name)
-	})
+// SpareThoseInTouch leaves a change's own detours only to the edges that may not follow it. If there are none, no second plan need follow it.
+// A node that answers may still have no run, as when it waits for its pair's other half. So the books must not call its edge silent either.
+func SpareThoseInTouch(next *plan.Plan, books Books, unreachable []string) {
+	silent := map[unit.NodeID]bool{}
+	for id := range unit.NodeID(len(next.Nodes)) {
+		if slices.Contains(unreachable, next.Nodes[id].Name) {
+			silent[next.EdgeOf(id)] = true
+		}
+	}
+	for _, b := range books {
+		for i := 0; b != nil && i < len(b.Edges); i++ {
+			silent[b.Edges[i].Node] = silent[b.Edges[i].Node] || b.Edges[i].Silent
+		}
+	}
+	next.Detours = slices.DeleteFunc(next.Detours, func(d plan.Detour) bool { return d.Since.Version == next.Version && !silent[d.Node] })
 	keepDetours(next)
 }
 
