@@ -50,8 +50,14 @@ func (m *Move) room() unit.Kbps {
 	return room
 }
 
+// early reports whether it is too soon for a move to want a share. It does so once that share's steward has given it its turn,
+// since others could take the room while it waits for another steward.
+func (w *mover) early(now unit.Mono, m *Move, s *quota.Share) bool {
+	return now < m.startAt && (!m.queued || now < w.quota.TurnAt(s, m.Rank))
+}
+
 // stakeOn says what a move claims and wants of a share.
-func (m *Move) stakeOn(now unit.Mono, s *quota.Share, stuck bool) quota.Stake {
+func (m *Move) stakeOn(now unit.Mono, s *quota.Share, early, stuck bool) quota.Stake {
 	need := m.need()
 	whole := quota.Stake{Claim: need, Want: need, Made: true}
 	switch {
@@ -59,7 +65,7 @@ func (m *Move) stakeOn(now unit.Mono, s *quota.Share, stuck bool) quota.Stake {
 		return quota.Stake{}
 	case s.KeptFrom(m.Rank): // The steward serves wants whatever their class.
 		return quota.Stake{Made: true}
-	case now < m.startAt:
+	case early:
 		return quota.Stake{Claim: need, Made: true}
 	case m.awaited != nil && !m.keeps(s):
 		return m.parkedStake(now, s)
@@ -164,7 +170,7 @@ func (w *mover) restake(now unit.Mono, m *Move) {
 		m.owedTo = nil
 	}
 	for i, s := range m.gains {
-		was, is := m.stakes[i], m.stakeOn(now, s, stuck)
+		was, is := m.stakes[i], m.stakeOn(now, s, w.early(now, m, s), stuck)
 		if waits {
 			is.Made, is.Waits, is.Stranded, is.Streams = true, true, m.owed, m.owedTo
 		}

@@ -332,21 +332,34 @@ func TestAForgedDetourDeclaresNoLinkDownForYears(t *testing.T) {
 	})
 }
 
-// The edge has heard, so no room is kept for it. But it waits for a steward that does not answer to say that it is its class's turn.
+// cutWhileTheWestBooks has the edge with the film hear of a cut, so that no room is kept for it. Something else follows at once.
+func (s *stage) cutWhileTheWestBooks(then func()) {
+	east, _ := placement.LinkNamed(s.Plan(), "EAST/east")
+	s.obtain(time.Second, "a film", silentEast, s.request("vod", silentUse, 2*time.Minute))
+	s.SetLinkDown(east, true)
+	for !s.Share(silentEast, east).Down {
+		s.Run(100 * time.Microsecond)
+	}
+	then()
+	s.Run(300 * time.Millisecond)
+	s.settleDetours()
+	s.promise(s.roomAt(liveWest) <= unit.Gbps-silentUse, check.Overbooked, "the west books the room that the film takes")
+}
+
+func TestAMoveHoldsItsRoomOnOneLinkWhileItAwaitsItsTurnOnAnother(t *testing.T) {
+	scriptOn(t, func() *topology.Topology { return withProtection(twoHubs()) }, 2, func(s *stage) {
+		s.cutWhileTheWestBooks(func() { s.deafen("CROSS/east") })
+	})
+}
+
+// The steward waits for the dead edge to say whether it has a more important class to move.
 func TestKnownIssueOthersTakeTheRoomWhileAnEdgeAwaitsItsTurnToMove(t *testing.T) {
-	knownBreach(t, func() *topology.Topology { return withProtection(twoHubs()) }, check.Overbooked, func(s *stage, deaf bool) {
-		east, _ := placement.LinkNamed(s.Plan(), "EAST/east")
-		s.obtain(time.Second, "a film", silentEast, s.request("vod", silentUse, 2*time.Minute))
-		s.SetLinkDown(east, true)
-		for !s.Share(silentEast, east).Down {
-			s.Run(100 * time.Microsecond)
-		}
-		if deaf {
-			s.deafen("CROSS/east")
-		}
-		s.Run(300 * time.Millisecond)
-		s.settleDetours()
-		s.promise(s.roomAt(liveWest) <= unit.Gbps-silentUse, check.Overbooked, "the west books the room that the film takes")
+	knownBreach(t, func() *topology.Topology { return withProtection(twoHubs()) }, check.Overbooked, func(s *stage, dies bool) {
+		s.cutWhileTheWestBooks(func() {
+			if dies {
+				s.Machines[liveEast].Kill()
+			}
+		})
 	})
 }
 
