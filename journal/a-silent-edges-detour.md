@@ -133,11 +133,20 @@ An `apply` copies the charges on both former routes, also if it changes only the
 What we found on the way:
 
 - **Two reroutes were not added up, with an inventory either.** A steward kept the largest of an edge's detours, since "the edge follows just one of the earlier plans". But each detour has only the paths that its own reroute moved. Two cuts sent a dead edge's two films of 350 Mbps onto a link of 1 Gbps, and another edge booked 610 Mbps. They are now added up, and a charge that bounds several counts once. That keeps too much if an edge holds quota on two former routes of one path.
-- **The known issue's test showed another bug than it named.** Its filter missed statements that came in a bundle, so the edge did hear of the cut. It then waited half a second for its turn to move, because the steward did not answer, and others took the room. That stays open, with a test of its own. Not waiting would lose the order of classes, and keeping room for an edge that has heard would keep it from its own moves.
+- **The known issue's test showed another bug than it named.** Its filter missed statements that came in a bundle, so the edge did hear of the cut. It then waited half a second for its turn to move, because the steward did not answer, and others took the room. That is [mended only in part](outlooks.md#others-take-the-room-meanwhile). Not waiting would lose the order of classes, and keeping room for an edge that has heard would keep it from its own moves.
 - **The first version carried a forgotten link's state.** One `apply` can forget a link that was down, and give its number to a new one. The books that the command had read still called that number down, and the edge would have believed it. A state is now copied only if it is of the same link.
 - **Copying both routes keeps more than is needed.** An edge that had moved a film of 400 Mbps to its protection still held 500 Mbps of the cut link 40 s later. When it died and an `apply` replaced the protection, 1,020 Mbps were kept for it. It might have spent either, had it heard of a repair.
 - **No admin signs the states,** and no `link-up` overrules one that is dated years ahead. So an edge that trusts its clock takes none from over a minute ahead.
 - **Chaos could not judge this among its faults.** A check of the settled plan against what each running edge believes found nothing to judge in 500 seeds, even with a fault made for it: there are few moments at which every steward has a leader and nothing is left to settle. It now stages the cut in the healed cluster. If edges ignore the carried states, 18 of 400 seeds that settle detours fail, 2 of them as overbooked. In the other 16 a copy never ended, since an edge that hears of a state late tells its steward so only in its next full report. The plan now brings the state and prompts that report.
+
+## An edge that answers, but has no run
+
+A third model tester killed one half of a pair, let the other take over, killed that too, and started the first again. It waited for its other half, as it must, but it answered the command. So an `apply` without an inventory gave it no copy, and another edge booked 1 Gbps of the link that its film of 400 Mbps now took.
+The command now spares an edge only if both of its halves answer, and the books that it has read do not call it silent. A single edge that waits to start is still spared until a steward has missed it.
+
+The same tester ran 640 random stories in the simulator. Each had 14 steps of cuts, repairs, new paths and protections, and an edge with two films that was killed, paused, cut off or brought back. After each step, other edges booked all that they could of the links that the films really took.
+No room stayed frozen, and no link stayed down. Nine stories overbooked, all in the way that is described next. In each, the live edge had stranded a film because its path was down, and was silent when that path was repaired.
+On real processes, the room was right through a rolling upgrade from 0.8.0 and back, and through a refounding of both stewards.
 
 ## What it does not cover
 

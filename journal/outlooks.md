@@ -66,6 +66,27 @@ A model tester ran that night three times on each build. In that step the judge 
 The link is asked for more than it has either way, and the judge calls a reject false while what it sees there is under 95%. So we kept the wait.
 In four seeds of the simulator's `primetime`, false rejects fell from 145–155 to 44–74, though other changes lie between those builds too. Those of `outages` stayed within 3%.
 
+### Others take the room meanwhile
+
+A move that waits for its turn asks for no quota, and its edge has heard of the cut, so no detour stands in for it. That was first seen with a steward that did not answer. A model tester found that any edge of the same steward which has just died is enough, and that 0.8.0 did better.
+In each run a film of 400 Mbps had to move to a protection of 1 Gbps, and another edge began to book all that it could, 20 to 50 ms after the cut.
+
+| What the other edge booked, in Mbps | 0.8.0's stagger | Turns | Each steward's turn counts by itself (kept) | The move asks at once (undone) |
+| --- | --- | --- | --- | --- |
+| Nothing else is wrong | 600 | 600 | 600 | 600 |
+| The steward of another new link is silent | 600 | 1,000 | 600 | 600 |
+| The protection's own steward is silent | 540 | 920 | 920 | 560 |
+| A third edge has just died | 560 | 970 | 970 | 570 |
+| The same on real processes, with a paused edge | 460 | 800 | 800 | Not run |
+
+The first four rows are from the simulator, where the stagger is this release's at feature version 7. The last has 0.8.0 itself.
+
+A move now asks for a link's quota as soon as that link's steward lets its class go, which cannot cost an earlier class anything there.
+Asking at once, and only moving in turn, failed all eight stories of an edge that hears 150 ms late. Television held the quota when the call asked. It was not yet use, so the relief saw no lack of room, and the call stopped holding the lesser classes up.
+
+The steward already knows how much the waiting moves need, and could withhold that while it waits only for silent edges. It would have to stop for an earlier class's moves, and go on until the movers' own asks arrive. That has not been built.
+The loss is what others admit in 0.4 s. The runs above are a worst case, since their caller fills the link in that time.
+
 ## What it refuses
 
 24 simulated edges get 400 requests a second for 15 s, mostly at a few of them, with no `wait`. Half would outlast the start. The way round has 10 Gbps.
