@@ -258,6 +258,7 @@ func TestTheWebhookRefusesWhatItCannotTake(t *testing.T) {
 		{noc, "", `{"alerts":[` + storm + alert("CROSS") + `]}`, http.StatusNoContent},
 		{noc, "", `{"alerts":[` + unmarked("A3") + `,` + unmarked("NOWHERE") + `]}`, http.StatusBadRequest},
 	} {
+		needsLeader := try.token == noc && try.query == "" && strings.Contains(try.body, "headroom_outage")
 		rig.Eventually(t, func() error {
 			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url+try.query, strings.NewReader(try.body))
 			rig.Check(t, err)
@@ -269,7 +270,7 @@ func TestTheWebhookRefusesWhatItCannotTake(t *testing.T) {
 			rig.Check(t, err)
 			why, err := io.ReadAll(answer.Body)
 			rig.Check(t, errors.Join(err, answer.Body.Close()))
-			if answer.StatusCode == http.StatusServiceUnavailable { // An election gives this, and Alertmanager repeats the notification.
+			if needsLeader && answer.StatusCode == http.StatusServiceUnavailable { // An election gives this, and Alertmanager repeats the notification.
 				return fmt.Errorf("%s%.200s gets %s", try.query, try.body, why)
 			}
 			if answer.StatusCode != try.want {
