@@ -776,6 +776,7 @@ A story is listed once, under the subject of its title.
 - [A reservation that an incomplete listing left out was taken for ended](left-out-while-overdue.md)
 - [A fork could keep a port that a test had closed](a-fork-could-keep-a-tests-port.md)
 - [A full link was called leaked](a-full-link-was-called-leaked.md)
+- [A late hang-up parted a healed pair](a-late-hang-up-parted-a-healed-pair.md)
 - [A rare fault missed the first seeds](a-rare-fault-missed-the-first-seeds.md)
 - [A simulated snapshot dropped an operator's declaration](a-simulated-snapshot-dropped-a-declaration.md)
 - [A test forgot the Rx greeting's spread](a-test-forgot-the-rx-greetings-spread.md)

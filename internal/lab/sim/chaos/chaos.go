@@ -95,6 +95,7 @@ type machineState struct {
 	clockState
 
 	joined      bool          // It has held an entry of some generation of the Arbiter.
+	hungUpAt    time.Duration // See noteHangUp.
 	silentUntil time.Duration // Its messages wait until then, behind one that is delayed for longer than its quota lasts.
 }
 
@@ -260,6 +261,7 @@ func (t *trial) watch(m *world.Machine) {
 
 func (t *trial) received(m *world.Machine, from unit.NodeID, message wire.Message) {
 	t.heard(m, from, message)
+	t.noteHangUp(m, from, message)
 	t.checkVersion(from, message)
 	for _, part := range wire.Parts(message) {
 		if s, ok := part.(*wire.Standing); ok && t.mustHeed(m, from, s) {

@@ -61,17 +61,8 @@ func TestCustodyJudgesByTheDisks(t *testing.T) {
 
 // Once the other half has taken over, the edge is unpaired, whatever the old leader still believes.
 func TestABreakMayPassOverOnlyAHalfThatHasBeenLeftBehind(t *testing.T) {
-	seed := uint64(0)
-	for !HasPairs(seed) || drawFocus(randOf(seed)) != trusted {
-		seed++
-	}
 	for _, takesOver := range []bool{false, true} {
-		run := newTrial(seed, nil)
-		run.first = run.Plan()
-		v := run.Play(func() {
-			run.enrol(run.Machines, 0)
-			run.awaitOrder()
-			leader, other, _ := run.pairOf(0)
+		v := pairInOrder(func(run *trial, leader, other *world.Machine) {
 			if takesOver {
 				leader.Pause()
 				if !run.Await(patience, poll, func() bool { return run.Check.View(other).Ready }) {

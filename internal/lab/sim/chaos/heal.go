@@ -132,8 +132,9 @@ func (t *trial) awaitOrder() {
 		began := t.Now()
 		t.await(left, "order", disorder)
 		left -= t.Now() - began
-		before, heard := t.incarnations(), t.unsilenced()
+		before, heard, since := t.incarnations(), t.unsilenced(), t.Now()
 		t.AwaitBackups(backupPatience)
+		heard = slices.DeleteFunc(heard, func(id unit.NodeID) bool { return t.nodes[id].hungUpAt > since })
 		if upset := t.edgeUpset(heard); upset != "" && slices.Equal(before, t.incarnations()) {
 			t.Check.Fail(check.Stuck, "order has not lasted: %s", upset)
 		}

@@ -95,3 +95,40 @@ func TestOrderBeginsOnlyOnceEveryStopIsOver(t *testing.T) {
 		t.Errorf("one that does not gives %v", v)
 	}
 }
+
+func pairInOrder(story func(run *trial, leader, other *world.Machine)) *check.Violation {
+	seed := uint64(0)
+	for !HasPairs(seed) || drawFocus(randOf(seed)) != trusted {
+		seed++
+	}
+	run := newTrial(seed, nil)
+	run.first = run.Plan()
+	return run.Play(func() {
+		run.enrol(run.Machines, 0)
+		run.awaitOrder()
+		leader, other, _ := run.pairOf(0)
+		story(run, leader, other)
+	})
+}
+
+func TestAPairMayPartWhileOrderIsAwaitedOnlyForALateHangUp(t *testing.T) {
+	for _, hangsUp := range []bool{false, true} {
+		v := pairInOrder(func(run *trial, leader, other *world.Machine) {
+			shipsAt, partsAt, pairsAt := run.Now()+4*time.Second, run.Now()+2*time.Second, run.Now()+8*time.Second
+			run.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool {
+				_, ships := m.(*wire.Ship)
+				_, follows := m.(*wire.Mirrored)
+				return ships && from == leader.ID && run.Now() < shipsAt || follows && run.Now() >= partsAt && run.Now() < pairsAt
+			}
+			run.reserveLeast(leader, "r")
+			run.Run(time.Second)
+			if hangsUp {
+				run.After(partsAt-run.Now(), other.HangUp)
+			}
+			run.awaitOrder()
+		})
+		if (v == nil) != hangsUp || v != nil && v.Name != check.Stuck {
+			t.Errorf("with a hang-up: %v; it gives %v", hangsUp, v)
+		}
+	}
+}

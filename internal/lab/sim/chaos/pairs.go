@@ -10,6 +10,7 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
@@ -108,6 +109,17 @@ func (t *trial) rememberAt(m *world.Machine, r request) {
 		if half.ID != m.ID {
 			t.states[half].remember(r)
 		}
+	}
+}
+
+// noteHangUp sees a half being told that its other half has gone, although that runs. The news is a fault's, which has delayed it.
+// The two must then part, and their order is demanded again once they have paired.
+func (t *trial) noteHangUp(m *world.Machine, from unit.NodeID, message wire.Message) {
+	if _, is := message.(*wire.HungUp); !is {
+		return
+	}
+	if other, paired := t.Plan().Partner(m.ID); paired && other == from && t.Machines[from].Up() {
+		t.nodes[m.ID].hungUpAt, t.nodes[from].hungUpAt = t.Now(), t.Now()
 	}
 }
 
