@@ -1,0 +1,44 @@
+package rig_test
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
+	"headroom/internal/lab/sim/rig"
+)
+
+// This is expected to fail. Home cannot tell the old machine from the new one, and the old one goes by a late word that the leader has no log.
+func TestKnownIssueAReplacedHalfThatRunsOnCanBreakAPair(t *testing.T) {
+	knownBreach(t, pairedNetwork(plan.TrustAlways), check.NeedlessBreak, func(s *stage, late bool) {
+		c := coupleOn(s)
+		c.leaveStandbyBehind()
+		c.loseDisk(c.own)
+		old, held := c.standby, c.own.ID
+		var word wire.Message
+		c.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool {
+			if said, ok := m.(*wire.Mirrored); ok && word == nil && from == c.own.ID && said.Heard != 0 && !said.Starting {
+				word = m
+			}
+			_, asks := m.(*wire.TakeNumber)
+			return asks && from == held
+		}
+		c.StartOn(c.own)
+		c.within(5*time.Second, "the empty half says so", func() bool { return word != nil })
+		held, old.Shuns = old.ID, []unit.NodeID{c.own.ID}
+		c.standby = c.Replace(old.ID)
+		c.Check.ExcuseOn(c.standby)
+		c.StartOn(c.standby)
+		c.pairsAgain()
+		held = unit.NodeID(len(c.Machines))
+		for range 10 {
+			if c.Run(100 * time.Millisecond); late {
+				old.Do(func() { rig.NodeOn(old).Receive(c.own.ID, word) })
+			}
+		}
+		c.Run(5 * time.Second)
+	})
+}
