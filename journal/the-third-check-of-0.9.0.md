@@ -46,6 +46,7 @@ Later runs, with 8 to 48 tests at once on four busy cores, found more.
 | The start page's first reservation was rejected, in 2 of 8. | Quota took longer than the command's 2 s. The test now tries again when the message says that quota is on its way. |
 | A recipe fell back to its second option, in 1 of 14. | Its wait of 200 ms ran out. The tests of the callers' pages now make each such wait 10 s. |
 | sipp's callee failed on a second CANCEL. | The example hands an early answer to Kamailio twice, and probably each copy drew a CANCEL. SIP allows the repeat, so that script now does. |
+| sipp's callee got a BYE before the answer to its refresh. | The two had passed each other in the proxy. The caller now hangs up only when the callee has that answer. |
 | The storm of wishes played 5 and 7 times, where the test wants 10. | The cores also ran the scripts that flood a node. It played 39 to 57 times in 18 other runs, so the limit stands. |
 
 ### A clean stop refused calls

@@ -242,10 +242,11 @@ func TestARefreshTakesOverItsCallAfterTheProxyRestarts(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n, p := startProxyWithClasses(t)
 			caller := strings.Replace(dials(home), "INVITE sip:bob@example.net", "INVITE urn:service:sos", 1) + isConnected + pause + later("INFO", 2, noBody) + hearsOK
-			p.call(wide(caller+parts[0])+pause+hangsUp, picksUpAndLearns+hears("INFO")+replies("200 OK", "", noBody)+parts[1]+isHungUpOn)
+			p.call(wide(caller+parts[0])+pause+hangsUp, picksUpAndLearns+hears("INFO")+replies("200 OK", "", noBody)+parts[1]+notesPause+isHungUpOn)
 			p.restartInCall()
 			p.goOn()
 			p.awaitPause()
+			p.awaitCallee() // Otherwise the BYE could pass the refresh's last message in the proxy.
 			n.holds("down=6064 up=564")
 			n.holdsACallOf("emergency")
 			p.goOn()
