@@ -61,16 +61,16 @@ It is the only option so far that cuts both messages and false rejects. Even so 
 `benchmarks/sample/sample.py` founds a cluster from an inventory with 30 paths and five links an edge, whose plan takes 9.2 MB. It runs only 11 nodes: the five machines that order changes, one edge, and the machines of its home.
 So two stewards have all their members, and only their elections count. The edge holds no reservation. The commands spend most of their time waiting for the nodes that do not run.
 
-| Ranges are of three runs on a quiet machine, one before the fixes below | 1,000 edges, one run on three cores | 10,000 edges |
+| Ranges are of five runs on a quiet machine, one before the fixes below | 1,000 edges, one run on three cores | 10,000 edges |
 | --- | --- | --- |
-| `check`: s; MiB | 0.2; 47 | 2.0 to 2.7; 188 to 197 |
+| `check`: s; MiB | 0.2; 47 | 2.0 to 2.7; 188 to 216 |
 | `init` | 0.8; 69 | 13 to 15; 372 to 410 |
-| `status` | 1.3; 43 | 2.4 to 2.8; 155 to 169 |
-| `apply`, adding 25 edges | 8.9; 74 | 31 to 33; 416 to 448 |
-| `outage add`, of a core circuit | 4.0; 53 | 18 to 23; 221 to 262 |
-| The edge's MiB: at rest; at most, in that outage and its end | 53; 91 | 118 to 132; 246 to 317 |
-| Its slowest answer, in ms: as edges are added; in that outage and its end | 38; 96 | 48 to 60; 91 to 144 |
-| MiB at a machine that orders changes: at rest; at most | 66; 171 | 190 to 203; 598 to 658 |
+| `status` | 1.3; 43 | 1.8 to 2.8; 155 to 169 |
+| `apply`, adding 25 edges | 8.9; 74 | 28 to 33; 416 to 457 |
+| `outage add`, of a core circuit | 4.0; 53 | 17 to 23; 221 to 262 |
+| The edge's MiB: at rest; at most, in that outage and its end | 53; 91 | 85 to 148; 246 to 317 |
+| Its slowest answer, in ms: as edges are added; in that outage and its end | 38; 96 | 46 to 64; 91 to 226 |
+| MiB at a machine that orders changes: at rest; at most | 66; 171 | 188 to 203; 598 to 658 |
 
 `check` had named no node that needs over 64 MiB for that fleet. It now says that such a change takes 35 times the encoded plan at an edge, and 75 times where it is ordered. Those factors are fitted to the two columns.
 
@@ -91,17 +91,18 @@ Each has a test that fails without it. On real processes they were measured only
 | Before | 400 | 16 quiet cores | 6, all around the core outage |
 | With the fixes, but excusing only the large frame's own sync | 400 | The same, at the same time | 0 |
 | The same | 150 | 20 quiet cores | 2, in an `apply` |
-| As shipped | 234 | Three cores for all 11 nodes, and a busy disk | 8 |
+| As shipped | 150; 234 | 16 quiet cores each, at the same time | 0; 0 |
+| The same | 234 | Three cores for all 11 nodes, and a busy disk | 8 |
 
-**So it is not shown that a change starts no election.** The build as shipped has not had a quiet run.
+**So a change starts no election in this sample while its machines have cores to spare, and still does when they are starved.**
 A lost lead counts twice, since the first seat takes it back 5 s later. I did not find out whether the starved run's came from long steps, some of which passed a second, or from its disk.
 
-The cost is that a leader which vanishes without closing its connections is replaced after up to 0.6 s in such a fleet, where it was 0.2 s or more. The edge's peak memory was 246 MiB before, and 269 and 317 after, perhaps because it now reads several copies at once.
+The cost is that a leader which vanishes without closing its connections is replaced after up to 0.6 s in such a fleet, where it was 0.2 s or more. The edge's peak memory was 246 MiB before, and 259 to 317 after, perhaps because it now reads several copies at once.
 I rejected a longer wait for leaders that say they are strained. Busy machines often say so, and refills would then no longer resume within a second.
 
 ## What stands in the way
 
-1. **Every node has the whole plan.** An edge decodes all of it at each start and for each large change, and its outline lists every node and link. So its memory grows with the fleet, and an outage holds up its answers for 0.1 s.
+1. **Every node has the whole plan.** An edge decodes all of it at each start and for each large change, and its outline lists every node and link. So its memory grows with the fleet, and an outage holds up its answers for 0.1 to 0.2 s.
    The cure is an edge that is sent only its own part. That changes what a signature covers, and gives up the edges' copies as a way to recover the topology.
 2. **The Arbiter commits whole plans, and five machines send them to all others.** By reading, a core outage at 400 machines has each of the five send up to 3.7 GB, beside its heartbeats. The sample cannot show that, since the others do not run.
    The cure is to send an outage as its name, and let each machine route. Until then no election is a hope on quiet machines, and no promise.
