@@ -31,7 +31,7 @@ The whole CI ran twice beside other work, at load averages of up to 170, and the
 | --- | --- |
 | The export's fault test paused a leader that had no pair. | The test asked the half that it had just woken, which still said that it was paired. It now waits for the pair under the new leader. |
 | A clean stop of a pair's leader refused 285 calls, and service returned after 1.7 s. | [A bug](#a-clean-stop-refused-calls) that slow disks show too. |
-| Another clean stop was charged with 4 calls. | They had waited 113 ms when the next fault came, and the test spares only 100 ms. The limit stands. |
+| Another clean stop was charged with 4 calls. | They had waited 113 ms when the next fault came, and the test spares only 100 ms. A later starved run looked the same. The limit stands. |
 | HAProxy passed on one `NOT_LEADER`. | [Two bugs](#haproxy-did-not-wait) in the example's configuration. |
 | `link-up` said that the paths had not followed yet. | The node had 2 s to reach the steward that orders changes, and gave up at the first election. It now tries again within that time. |
 | The webhook answered 503. | The steward's lead had passed 50 ms after a change. Alertmanager repeats such a notification, so the test now does. Waiting at the gateway would keep it on a node that may be cut off. |
@@ -47,6 +47,7 @@ Later runs, with 8 to 48 tests at once on four busy cores, found more.
 | A recipe fell back to its second option, in 1 of 14. | Its wait of 200 ms ran out. The tests of the callers' pages now make each such wait 10 s. |
 | sipp's callee failed on a second CANCEL. | The example hands an early answer to Kamailio twice, and probably each copy drew a CANCEL. SIP allows the repeat, so that script now does. |
 | sipp's callee got a BYE before the answer to its refresh. | The two had passed each other in the proxy. The caller now hangs up only when the callee has that answer. |
+| A hand-over failed a call in 2 of 2 runs, at a load average of about 150. | In one, the pair had kept coming apart, and the standby never took over. In the other, the new leader took longer to check in than the second for which it holds calls. With less load it passed 36 of 36, so the limits stand. |
 | The storm of wishes played 5 and 7 times, where the test wants 10. | The cores also ran the scripts that flood a node. It played 39 to 57 times in 18 other runs, so the limit stands. |
 
 ### A clean stop refused calls
