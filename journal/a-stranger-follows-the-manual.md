@@ -50,3 +50,45 @@ Its blackouts were `kill -9` with the boot marks deleted, so no unsynced write w
 - For several fenced edges, `status` suggests `--every-fence`, which the blackout's page adds only after repeated power losses. The advice states the condition under which that is safe, and it must also serve a rebuilt steward.
 - `status` describes the nodes of a new cluster as "rebooted or been moved", and lists an edge that goes on alone as "not ready".
 - `fence end` names a pair by the half that leads, and `status` names it by the edge.
+
+## A second stranger
+
+The first tester had not found pages from symptoms, had used trusted disks, and had tried only one client. So a second model tester began from a clone and its README, and read each incident's page only after it had caused the fault.
+
+Its network was an inventory of five edges in three regions, with two classes and a duct, under `headroom up` with the default settings. It wrote a caller with each of the three clients, in projects outside the clone, and left them running through the faults with ttls of 30 s and 90 s.
+
+| Task | From the manual alone? |
+| --- | --- |
+| Install, and run a cluster of its own | Yes. |
+| A caller in Go | Yes, at the second try. |
+| A caller in TypeScript | Only with knowledge of Node.js, since the page did not say how to run one. |
+| A caller in Python | Only after it had worked out why the copied folder was missing. It did not try `pip` with an index. |
+| A fibre cut | Yes, but its first way to stage one led to the wrong page. |
+| A dead disk | Yes, but all three sessions of the edge ended while it read the page. |
+| A blackout | Yes. Every session survived. |
+
+It saw no wrong answer. Like the first tester, it read the callers' output and `status`, and judged no record of the calls.
+
+| What it met | What was done |
+| --- | --- |
+| In a clone, `examples/headroom` is a symbolic link, so `cp -r` made a dangling one. The page did say "from a release". | Clients names the folder for a clone too. |
+| Go's one command to install comes first on its page. Run before there is a program, it succeeds and leaves the module unrequired. | The page says to write the program first, and why. |
+| The TypeScript program failed under `node` as `.ts` and as `.js`, and under `tsx`, in a new npm project. | Clients says which names work. A test checks that the program is also JavaScript. |
+| Each of the three programs begins by printing `stop`, which looked like a failure. They need a path `iptv`, which the network of Start lacks. | Clients gives the output, and names the path. |
+| The page said that Python's `get` takes and returns the API's JSON. It takes an id, as do `extend`, `modify` and `release`, and both clients' `get` returns the bare reservation. | A table has each method's form. |
+| It staged a fibre cut with `fault cut`, which refuses a circuit's name and takes an edge's. `status` then led to the page for a dead edge. | "Rehearse" has the steps for all three faults, and a test runs its commands. Two pages say that `status` cannot see a cut fibre. |
+| A dead disk's steps 2 and 3 do not apply under `headroom up`. | "Rehearse" says to go on from step 4. |
+| The edge whose disk died was back within a second, on a link that was 60% full. None of its three sessions of 200 Mbps renewed, and all ended 23 s later. The pages said that "some" renew, and that a session is lost only while the edge is away. | They say "or none", what the callers see, and how long there is to act. |
+| `status` says silent, fenced and stranded, and the table of symptoms had none of those words. | It has them. |
+| `list --stranded` shows the dead links, and not the detour. | The page says so. |
+| `status EDGE` showed a class with more quota than its link, and `status` showed 1.4 Gbps frozen for 600 Mbps of sessions. | Monitoring explains the row, and that the total is over all links. |
+| `status` suggested `--every-fence` after one blackout, and the page did not. | Both pages about fences say when that matters. |
+
+It repeated the dead disk with six sessions of 100 Mbps on a link of 1 Gbps. The fence held 810 Mbps, since it covers the edge's slack too, so one session renewed. `fence end` after 12 s saved all six.
+With the default ttl of 90 s, the three clients gave up 55 to 64 s after their edge was killed just before a renewal.
+
+These were left as they are:
+
+- `status` never named the pages for a dead disk or a blackout. The pages that it did name link to them, and the command that it suggested worked each time.
+- While every node is off, `status` says that `headroom up` starts the cluster, although `up` is still running and `fault restart` is what is needed.
+- Python's and TypeScript's plain calls take their arguments in different forms.

@@ -53,6 +53,18 @@ func looksAtAHealthyCluster(r *reader) {
 	r.watches("headroom status", allWell)
 }
 
+func rehearsesADeadDiskAndABlackout(r *reader) {
+	r.hasAFilm(manualsNetwork)
+	r.runs("fault wipe")
+	r.sees("headroom status edge-001", "the disk is empty", "is fenced")
+	r.sees("headroom fence end edge-001 --never-again", "have ended")
+	r.hasRecovered()
+	r.runs("fault power-off")
+	r.sees("headroom status", "--keep-restored --every-fence")
+	r.sees("headroom fence end all --keep-restored; headroom status", allWell)
+	r.hasRecovered()
+}
+
 func declaresAnOutage(r *reader) {
 	r.has(block(r.t, "operating/modelling.md", "max_ttl"))
 	r.reserves("film", "olt-1", "--path vod --rate 6Gbps")

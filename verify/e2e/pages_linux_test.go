@@ -21,7 +21,7 @@ import (
 
 // operatorsPages has, for each page with commands, the situations in which an operator follows it.
 var operatorsPages = map[string][]func(*reader){
-	"operating/incidents/README.md":                   {looksAtAHealthyCluster},
+	"operating/incidents/README.md":                   {looksAtAHealthyCluster, rehearsesADeadDiskAndABlackout},
 	"operating/incidents/blackout.md":                 {ridesOutABlackout, endsTheFencesOfBlackouts},
 	"operating/incidents/dead-disk.md":                {replacesADeadDisk},
 	"operating/incidents/dead-edge.md":                {freesADeadEdge},

@@ -45,6 +45,16 @@ func TestTheManualsSetTopBox(t *testing.T) {
 	})
 }
 
+// The manual says that its TypeScript program runs without a compiler.
+func TestTheManualsTypeScriptIsAlsoJavaScript(t *testing.T) {
+	t.Parallel()
+	rig.Installed(t, "node")
+	text, err := recipe("typescript")
+	rig.Check(t, err)
+	_, err = rig.Run("node", "--check", rig.WriteFile(t, "box.mjs", text))
+	rig.Check(t, err)
+}
+
 // The example exits with 1 if it loses its reservation, which it holds for longer than the ttl.
 func TestThePythonExample(t *testing.T) {
 	t.Parallel()
