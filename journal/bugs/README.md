@@ -438,6 +438,7 @@ A story is listed once, under the subject of its title.
 - [A steward that was refounded on edges fenced only their own links](refounded-by-an-outline.md)
 - [A replaced half that ran on broke its pair (open)](a-replaced-half-broke-its-pair.md)
 - [A run could never pair, because its home had not numbered it](home-had-not-numbered-the-run.md)
+- [A snapshot from before trust was withdrawn went on alone (a limit)](a-snapshot-from-before-trust-was-withdrawn.md)
 - [A steward's only member and its clone both granted](lone-member-cloned.md)
 - [A stray heartbeat lifted an original over its bar](a-stray-heartbeat-lifted-an-original-over-its-bar.md)
 - [A trusted clone of a lone member granted twice](a-trusted-clone-of-a-lone-member-granted-twice.md)
@@ -796,6 +797,7 @@ A story is listed once, under the subject of its title.
 - [The checker saw only part of a new limit's quota](the-checker-halved-a-new-limits-quota.md)
 - [The checker took an old disk's lone run for a part of a backup's copy](an-old-disks-lone-run-ranked-inside-a-copy.md)
 - [The checker took the origin of a wait for a term](the-checker-took-a-waits-origin-for-a-term.md)
+- [The checker wanted a break to take a copy that could not be checked](an-old-copy-was-rightly-passed-over.md)
 - [Three checks had become looser than in the fifth release](three-checks-were-loosened.md)
 
 ## Other stories

@@ -14,3 +14,8 @@ In the seed the leader took a later number 7 ms before the verdict, so the break
 | Excuse it in the checker | No. The break is needless. |
 
 So chaos can still meet it. `TestKnownIssueAReplacedHalfThatRunsOnCanBreakAPair` shows it.
+
+## One that only looked the same
+
+Seed 701702199, at 4531f34a, had the same message. There the old machine took its number while it was the only holder, so it was right to break. A slow backup then held it up for half a second, in which the new machine took a later number and paired. The verdict came after that, and could never check in.
+Both of the checker's rules for a pair's break now leave out a start that a later run has overtaken, as its rule for backups' copies always did. `TestAStartThatHasBeenSupersededBreaksToNoEffect` failed before.

@@ -33,11 +33,12 @@ type custody struct {
 // custodyOf is what is known of the log of one edge.
 type custodyOf struct {
 	writings
-	parts    map[*byte]*part // by the bytes that a keeper has stored
-	keepers  map[unit.NodeID]*keeping
-	reached  map[syncedBy]bool // It is true where the copy was whole.
-	pairedTo unit.Mark         // Its leader had confirmed this much when it was last seen, and was paired. It is zero otherwise.
-	aloneTo  unit.Mark         // A plan gave it no backups when it had written so far, so its own disk is all that this is meant to have.
+	parts     map[*byte]*part // by the bytes that a keeper has stored
+	keepers   map[unit.NodeID]*keeping
+	reached   map[syncedBy]bool // It is true where the copy was whole.
+	keyedFrom unit.Mark         // Home has last told a start to take no copy from before this, since it could not check one.
+	pairedTo  unit.Mark         // Its leader had confirmed this much when it was last seen, and was paired. It is zero otherwise.
+	aloneTo   unit.Mark         // A plan gave it no backups when it had written so far, so its own disk is all that this is meant to have.
 }
 
 // keeping is one node's part in that.
@@ -229,6 +230,10 @@ func (c *custody) Sent(m *world.Machine, to unit.NodeID, message wire.Message) {
 			c.receipted(m, to, sent)
 		case *wire.Sealed:
 			c.sealed(m, to, sent)
+		case *wire.Register:
+			if c.of(to).keyedFrom = (unit.Mark{}); sent.Key != nil && sent.Key.Covered {
+				c.of(to).keyedFrom = sent.Key.From
+			}
 		}
 	}
 }
@@ -327,8 +332,14 @@ func (c *custody) checkChoice(s *start, shown *view.Edge) {
 		if first, sealed := s.seals[keeper.ID]; sealed && first.by != processOn(keeper) && has.Compare(first.end) > 0 {
 			has = first.end
 		}
-		if has.Compare(shown.From) > 0 && has.Number < shown.Run && !slices.Contains(s.harmed, keeper.ID) && !c.relieved(edge, keeper.ID, has) {
+		if has.Compare(shown.From) > 0 && has.Number < shown.Run && !slices.Contains(s.harmed, keeper.ID) && !c.relieved(edge, keeper.ID, has) && !c.predatesKey(edge, keeper.ID, has) {
 			c.cluster.Check.Fail(check.WorseLog, "%v starts from %+v, though %v has %+v", s.on, shown.From, keeper, has)
 		}
 	}
+}
+
+// predatesKey reports whether a keeper has gone back to a copy from before the edge's key, which it could as well have made up.
+func (c *custody) predatesKey(edge, keeper unit.NodeID, has unit.Mark) bool {
+	e := c.of(edge)
+	return has.Compare(e.keyedFrom) < 0 && e.keeper(keeper).best.Compare(e.keyedFrom) >= 0
 }

@@ -72,10 +72,27 @@ func TestABreakMayPassOverOnlyAHalfThatHasBeenLeftBehind(t *testing.T) {
 				leader.Resume()
 				run.custody.stepped(leader)
 			}
-			run.custody.checkOtherHalf(&start{process: processOn(other)}, new(view.Edge))
+			run.custody.checkOtherHalf(&start{process: processOn(other)}, &view.Edge{Run: 3})
 		})
 		if (v == nil) != takesOver || v != nil && v.Name != check.WorseLog {
 			t.Errorf("after a takeover: %v; an empty log gives %v", takesOver, v)
+		}
+	}
+}
+
+func TestACopyFromBeforeTheKeyMayBePassedOverOnlyIfItsKeeperHasGoneBack(t *testing.T) {
+	for _, wentBack := range []bool{false, true} {
+		v := inOrder(func(run *trial, edge, keeper *world.Machine) {
+			from := run.BackedUp(edge.ID, keeper.ID)
+			from.Pos += 100
+			run.custody.Sent(keeper, edge.ID, &wire.Register{Key: &wire.LogKey{From: from, Covered: true}})
+			if wentBack {
+				run.custody.of(edge.ID).keeper(keeper.ID).best = from
+			}
+			run.custody.checkChoice(&start{process: processOn(edge)}, &view.Edge{Run: run.Check.View(edge).Run + 1})
+		})
+		if (v == nil) != wentBack || v != nil && v.Name != check.WorseLog {
+			t.Errorf("the keeper has gone back: %v; an empty log gives %v", wentBack, v)
 		}
 	}
 }

@@ -507,7 +507,7 @@ func (c *custody) checkOtherHalf(s *start, shown *view.Edge) {
 	for _, other := range c.cluster.Halves(s.on.ID) {
 		has := e.ownLog(other)
 		answers := !slices.Contains(s.harmed, other.ID) && !c.cluster.Check.Insisting(s.on)
-		if other.ID != s.on.ID && answers && has.Compare(shown.From) > 0 && has.Compare(e.pairedTo) <= 0 {
+		if other.ID != s.on.ID && answers && has.Compare(shown.From) > 0 && has.Number < shown.Run && has.Compare(e.pairedTo) <= 0 {
 			c.cluster.Check.Fail(check.WorseLog, "%v starts from %+v, though it was paired with %v, which has %+v", s.on, shown.From, other, has)
 		}
 	}

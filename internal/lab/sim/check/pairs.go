@@ -163,6 +163,11 @@ func (c *Checker) checkPairedBreak(p *process) {
 	if other == nil || c.Insisting(p.machine) || c.excused(other, p) {
 		return
 	}
+	for _, run := range p.edge.latest {
+		if run.Number > p.view.Written.Number { // The edge has gone on since this start took its number, so its break can never check in.
+			return
+		}
+	}
 	for m, seen := range p.edge.machines {
 		if m.ID == other.ID && m != other && seen >= p.began { // A replaced machine that runs on may have spoken in its place.
 			return

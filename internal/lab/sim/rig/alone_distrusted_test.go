@@ -10,6 +10,7 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
 )
 
 // The run has its number and its verdict, so it need not start again. It only has to wait as any untrusted disk's does.
@@ -46,4 +47,22 @@ func TestAJudgedRunWaitsForItsCheckInOnceItsDiskIsNoLongerTrusted(t *testing.T) 
 	}
 	t.Run("after it has gone on alone", func(t *testing.T) { atOutpost(t, plan.TrustAlways, story(true)) })
 	t.Run("before that", func(t *testing.T) { atOutpost(t, plan.TrustAlways, story(false)) })
+}
+
+// This is expected to fail. The snapshot has the plan that trusts the disk, and nobody in reach has a later one.
+func TestKnownIssueASnapshotFromBeforeTrustWasWithdrawnGoesOnAlone(t *testing.T) {
+	knownBreach(t, outposts(plan.TrustAlways), check.UnbackedQuota, func(s *stage, cutOff bool) {
+		c := s.outpost()
+		putBack := c.snapshot(c.id)
+		c.enactEverywhere(c.edited(func(net *topology.Topology) { net.Edges[c.id].TrustDisk = plan.TrustNever }), nil)
+		later := c.small()
+		c.obtain(time.Second, "an admit", c.id, later)
+		c.Run(2 * time.Second)
+		if putBack(); cutOff {
+			c.cutOff()
+		}
+		c.StartOn(c.m)
+		c.Run(aloneWithin)
+		c.ask(c.id, call.Request{Op: call.Get, ID: later.ID})
+	})
 }

@@ -42,3 +42,38 @@ func TestKnownIssueAReplacedHalfThatRunsOnCanBreakAPair(t *testing.T) {
 		c.Run(5 * time.Second)
 	})
 }
+
+// The old machine has its number while it is the only holder. The new one supersedes it and pairs, before a slow backup lets it end its start.
+func TestAStartThatHasBeenSupersededBreaksToNoEffect(t *testing.T) {
+	couples(t, plan.TrustAlways, func(c *couple) {
+		c.standby.PowerOff()
+		c.keep()
+		old := c.own
+		image := old.Disk.Image()
+		c.loseDisk(old)
+		c.own = c.Replace(old.ID)
+		c.own.Disk.Restore(image)
+		c.Check.ExcuseOn(c.own)
+		var held []func()
+		cuts := c.Net.Blocked
+		c.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			_, seals := m.(*wire.Sealed)
+			if seals && to == old.ID {
+				held = append(held, func() { rig.NodeOn(old).Receive(from, &wire.Sealed{Number: 2, Seal: 2}) })
+			}
+			return seals
+		}
+		c.StartOn(old)
+		c.Run(time.Second)
+		old.Unplugged, c.Net.Blocked = true, cuts
+		c.StartOn(c.own)
+		c.StartOn(c.standby)
+		c.pairsAgain()
+		for _, answer := range held {
+			old.Do(answer)
+		}
+		c.within(time.Second, "the old machine breaks", func() bool { return c.Check.Counts.Breaks == 2 })
+		c.keep()
+		c.hasLostNothing(2)
+	})
+}
