@@ -33,43 +33,40 @@ func (c *conn) overStream(ctx context.Context, op *pb.Operation) (*pb.Result, er
 	}
 }
 
-// keepStream sends the queue over one stream after another, until ctx ends.
+// keepStream sends the queue over one stream after another, until ctx ends. Each is opened for a call, since one at a node
+// that does not serve ends at once.
 func (c *conn) keepStream(ctx context.Context) {
-	for ctx.Err() == nil {
-		c.useStream(ctx)
+	for {
+		select {
+		case first := <-c.queue:
+			c.useStream(ctx, first)
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
-func (c *conn) useStream(ctx context.Context) {
+func (c *conn) useStream(ctx context.Context, next streamed) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := c.admission.BatchStream(ctx, grpc.WaitForReady(true))
 	if err != nil {
+		close(next.reply)
 		return
 	}
 	awaited := make(chan []streamed, 4096)
 	defer close(awaited)
 	go func() {
-		for batch := range awaited {
-			response, err := stream.Recv()
-			for i, s := range batch {
-				if err == nil && len(response.GetResults()) == len(batch) {
-					s.reply <- response.GetResults()[i]
-				} else {
-					close(s.reply)
-					cancel()
-				}
+		unanswered := deliver(stream, awaited)
+		cancel()
+		for more := true; more; unanswered, more = <-awaited {
+			for _, s := range unanswered {
+				close(s.reply)
 			}
 		}
 	}()
 	for {
-		var batch []streamed
-		select {
-		case s := <-c.queue:
-			batch = append(batch, s)
-		case <-stream.Context().Done():
-			return
-		}
+		batch := []streamed{next}
 		for len(c.queue) > 0 && len(batch) < 100 {
 			batch = append(batch, <-c.queue)
 		}
@@ -80,6 +77,29 @@ func (c *conn) useStream(ctx context.Context) {
 		awaited <- batch
 		if stream.Send(request) != nil {
 			return
+		}
+		select {
+		case next = <-c.queue:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// deliver passes on answers until the stream ends, or until one does not fit its batch, which it returns.
+// It reads while nothing is awaited too. Otherwise a stream that a fault had ended would fail a call long afterwards.
+func deliver(stream pb.AdmissionService_BatchStreamClient, awaited <-chan []streamed) (unanswered []streamed) {
+	for {
+		response, err := stream.Recv()
+		if err != nil {
+			return nil
+		}
+		batch := <-awaited
+		if len(response.GetResults()) != len(batch) {
+			return batch
+		}
+		for i, s := range batch {
+			s.reply <- response.GetResults()[i]
 		}
 	}
 }
