@@ -45,9 +45,15 @@ The five first trials with standbys had a p99 of 28 to 74 ms, where a pair [meas
 
 No limit, load, fault or seed was changed. Calls through a gateway are still held to 5 ms, which is more than is promised.
 
-**The stall.** `trusted-sites` had once had a call that took over a second through a gateway. That record was gone. My first guess was a gateway that is slow to find the new leader, but in two records no call through one waited longer than a takeover.
-A stall came in one of five further runs on a busy machine, and in each of four that ran two at a time on eight cores. In the one that I traced, all nine edges were slow together, with and without a gateway or a standby. The bare write took up to 330 ms, and the load sent its calls up to 600 ms late.
-So that one was a starved machine. The first was probably the same, which cannot be shown.
+## The stall through the gateway
+
+`trusted-sites` had once been `stalled` through a gateway, and that record was gone. My first guess was a gateway that is slow to find the new leader, but in two records no call through one waited longer than a takeover. Two other causes give that verdict.
+
+**The load did not notice that an idle stream had ended.** It read a stream only while it awaited an answer. So after a power loss, the first call on each stream failed, however late it came.
+With three tenants and three ways in, a quiet edge's streams can be idle for seconds. One such call, through a gateway, failed 2.1 s after the repair. That is settled time, in which an id's first call counts as a false reject and any other as `stalled`.
+The load now reads all the time, and opens a new stream for the next call. This is probably what had been seen.
+
+**A starved machine.** Calls took over a second in one of five runs on a busy machine, and in each of four that ran two at a time on eight cores. In the one that I traced, all nine edges were slow together, with and without a gateway or a standby. The bare write took up to 330 ms.
 
 ## What still stands between the audit and a pass
 
