@@ -11,3 +11,8 @@ Chaos puts a trusted disk back unseen only below feature version 8, where nothin
 **Fix.** The checker notes which log each run began from. A run that went on alone is in the log that a break takes only if that log descends from it. Nothing else is excused: if the break takes the disk's own log, every answer of the lone run is demanded as before.
 
 **Test.** `TestABreakUndoesWhatAnOldDiskAnsweredAlone` fails with the same words without the fix.
+
+## The same in the choice of a log
+
+Seed 701802926 ended in `worse-log` at 7c5814a3. A trusted disk went back at feature version 7, and went on alone once the upgrade was finished. At its break it took a backup's copy, which had what the disk had lost, and the checker called the disk's log longer.
+A log ranks by its last numbered run, so the edge was right. The checker now allows such a copy if it goes past the point at which the disk went on alone, and still fails one that only reaches it. `TestALoneRunMayBePassedOverOnlyForACopyThatHasWhatItLacks` shows both.

@@ -36,6 +36,7 @@ type custodyOf struct {
 	parts     map[*byte]*part // by the bytes that a keeper has stored
 	keepers   map[unit.NodeID]*keeping
 	reached   map[syncedBy]bool // It is true where the copy was whole.
+	loneRuns  []loneRun         // These went on alone.
 	keyedFrom unit.Mark         // Home has last told a start to take no copy from before this, since it could not check one.
 	pairedTo  unit.Mark         // Its leader had confirmed this much when it was last seen, and was paired. It is zero otherwise.
 	aloneTo   unit.Mark         // A plan gave it no backups when it had written so far, so its own disk is all that this is meant to have.
@@ -291,6 +292,9 @@ func (c *custody) stepped(m *world.Machine) {
 	if f := e.of(lastOf(m.Disk.Synced(edgeLog))); f != nil && shown.Saved.Pos > shown.From.Pos && f.position() == shown.Saved.Pos {
 		f.end = shown.Saved
 	}
+	if lone := (loneRun{shown.Written.Run, shown.From}); shown.Stage == view.Alone && shown.Run == 0 && !slices.Contains(e.loneRuns, lone) {
+		e.loneRuns = append(e.loneRuns, lone)
+	}
 	c.checkMirrored(m, shown)
 	for _, b := range shown.Backups {
 		if b.CaughtUp && e.keeper(b.Node).best.Incarnation.Began() < b.Has.Incarnation.Began() {
@@ -324,7 +328,7 @@ func (c *custody) checkChoice(s *start, shown *view.Edge) {
 	if s.own.Run == shown.From.Run { // A run may have taken a new number before its log said so.
 		s.own.Number = shown.From.Number
 	}
-	if s.own.Compare(shown.From) > 0 {
+	if s.own.Compare(shown.From) > 0 && c.of(edge).numbered(s.own).Compare(shown.From) >= 0 {
 		c.cluster.Check.Fail(check.WorseLog, "%v starts from %+v, though its own disk had %+v", s.on, shown.From, s.own)
 	}
 	for _, keeper := range c.cluster.Machines {
@@ -342,4 +346,20 @@ func (c *custody) checkChoice(s *start, shown *view.Edge) {
 func (c *custody) predatesKey(edge, keeper unit.NodeID, has unit.Mark) bool {
 	e := c.of(edge)
 	return has.Compare(e.keyedFrom) < 0 && e.keeper(keeper).best.Compare(e.keyedFrom) >= 0
+}
+
+// loneRun is one that began without a number, from a log that ended somewhere.
+type loneRun struct {
+	id   unit.RunID
+	from unit.Mark
+}
+
+// numbered is where a log's last run with a number of its own ended. A copy that goes further has what the log lacks.
+func (e *custodyOf) numbered(end unit.Mark) unit.Mark {
+	for _, run := range slices.Backward(e.loneRuns) {
+		if run.id == end.Run && run.from.Number == end.Number {
+			end = run.from
+		}
+	}
+	return end
 }

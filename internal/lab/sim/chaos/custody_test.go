@@ -96,3 +96,19 @@ func TestACopyFromBeforeTheKeyMayBePassedOverOnlyIfItsKeeperHasGoneBack(t *testi
 		}
 	}
 }
+
+func TestALoneRunMayBePassedOverOnlyForACopyThatHasWhatItLacks(t *testing.T) {
+	for _, lacks := range []unit.Position{0, 1} {
+		v := inOrder(func(run *trial, edge, keeper *world.Machine) {
+			copied := run.BackedUp(edge.ID, keeper.ID)
+			from, own := copied, copied
+			from.Pos -= lacks
+			own.Run, own.Pos = own.Run+2, own.Pos+10
+			run.custody.of(edge.ID).loneRuns = []loneRun{{own.Run, from}}
+			run.custody.checkChoice(&start{process: processOn(edge), own: own}, &view.Edge{Run: copied.Number + 1, From: copied})
+		})
+		if (v == nil) != (lacks > 0) || v != nil && v.Name != check.WorseLog {
+			t.Errorf("the disk lacks %d frames; taking the copy gives %v", lacks, v)
+		}
+	}
+}
