@@ -89,7 +89,7 @@ func (t *target) firstOf(ctx context.Context, nodes []*plan.Node) (*connection, 
 		}
 	}
 	if isLocal(nodes[0]) {
-		return nil, silenceError{fmt.Errorf("no %s of the cluster in %s answers; 'headroom up' with the same --dir starts it", nodes[0].Kind(), t.dir)}
+		return nil, silenceError{fmt.Errorf("no %s of the cluster in %s answers; 'headroom up' with the same --dir starts it. If that is running already, use 'headroom fault restart all'", nodes[0].Kind(), t.dir)}
 	}
 	return nil, silenceError{fmt.Errorf("no %s of the cluster in %s can be reached; for example: %w. If they are off, start them. If they have moved, apply their new addresses, and until then give --api", nodes[0].Kind(), t.dir, plainError(last))}
 }
