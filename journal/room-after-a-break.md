@@ -169,6 +169,22 @@ Lean slack was measured by itself, with the scenarios' disks made untrusted, on 
 
 An untrusted edge that is cut off at such a fill also has less slack to admit from. That was not measured.
 
+### What lean slack costs on a small link
+
+Those runs had too few rejects to show a cost, and I took them to mean that there was none. A model tester that was only following the manual found one. An edge with 112 Mbps of a link to spare rejected 800 kbps, at a fill of 30%.
+
+Another edge had just booked six reservations of 100 Mbps at once, under a class limit of 1.8 Gbps. That leaves a lean budget of about 440 Mbps, which is less than the burst. The edge that changed channel kept its slack until its second request, and from then on had exactly its use.
+
+| On real processes | That edge's quota of the class limit, with 25 Mbps in use |
+| --- | --- |
+| 0.8.0, three runs | 129 Mbps |
+| Now, with trusted disks | 130 Mbps |
+| Now, with untrusted disks, four runs | 25 Mbps, still so 20 s after the burst |
+
+The simulator shows the same with no class limit, and not with trusted disks. So the bound is the cause. That the market then gives the whole budget to the burst's edge is my reading of the code, and was not traced.
+
+It was found too late to change the policy, which needs the six scenarios with untrusted disks to judge it. I would try first a floor of one typical request for each edge that has had one lately, taken before the market clears. It is a known issue.
+
 ## Checks
 
 Some chaos trials end with a **comeback**: two edges with different classes lose power and return in turn, or one restores what nobody renews. The audit has the trial `comebacks`, which finds both faults in 0.8.0.
