@@ -19,6 +19,12 @@ That is allowed. A number is no promise, so nothing spoke against the clone's bo
 | Let the account's run change the holders too | It mends only the first fault. |
 | Have the edge ask for a new number, as after a refounding | Home would have to tell it to, and an edge of 0.8.0 would not. |
 
-**What is left.** If the clone has given the very same number to another start of the edge, the register goes on naming that one. Both halves, or two twins, would have to be starting during the canvass. This was argued only, and no seed has shown it.
+**The same number twice.** The clone can also give the very same number to another start of the edge. That was first only argued, and left. A second reader then scripted it, with the old leader asking the clone while the standby had its number from the original.
+Neither run was the later one, so home checked both in, one after the other. All 108 scripted runs failed. In 98 the edge broke needlessly, in six a read found no leader, and in four an admit that the old leader had confirmed gave `data_loss`. Nothing was overbooked.
 
-**Tests.** `TestARunPairsWhoseNumberItsHomeHasForgotten` ends `stuck` without the fix, and `TestARunWhoseNumberItsHomeHasForgottenIsTheOnlyHolder` ends in `needless-break`.
+For an edge with a standby, home now refuses a check-in whose number it has given to another run. A half that hears of such a run stands by, as it does for a later one. All 108 runs then passed. Both rules are needed: with only the first the edge still breaks, and with only the second a check-in that is already on its way is taken, and the two never pair.
+The ledger's rule is unchanged, since 0.8.0's replicas apply it too.
+
+**What is left.** Two twins of an edge with no standby can still get one number in this way. That needs a second machine to run under the same id, and was not tried.
+
+**Tests.** `TestARunPairsWhoseNumberItsHomeHasForgotten` ends `stuck` without the fix, and `TestARunWhoseNumberItsHomeHasForgottenIsTheOnlyHolder` ends in `needless-break`. For the same number, `TestOfTwoHalvesWithOneNumberOnlyTheRegisteredOneRuns` and `TestAHalfWhoseNumberIsAnothersIsNotCheckedIn` each catch a planted bug.

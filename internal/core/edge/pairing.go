@@ -126,17 +126,19 @@ func (r *Runner) number() unit.RunNumber {
 	return 0
 }
 
-// showsTakeover reports whether a message names a later run of an edge with two machines.
+// showsTakeover reports whether a message names a later run of an edge with two machines, or another that has this run's number.
 func (r *Runner) showsTakeover(message wire.Message) bool {
-	named := start.Testimony(message).Number
+	named, tied := start.Testimony(message).Number, false
 	switch m := message.(type) {
+	case *wire.Standing:
+		tied = r.edge != nil && m.Newest.Ties(r.edge.run())
 	case *wire.Mirror:
 		named = m.Number
 	case *wire.Mirrored:
 		named = m.End.Number
 	}
 	_, paired := r.plan.Partner(r.machine)
-	return paired && r.number() != 0 && named > r.number()
+	return paired && r.number() != 0 && (named > r.number() || tied)
 }
 
 // showsTwin reports whether the run that a process has made way for is on another machine with its own node's id.

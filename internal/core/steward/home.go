@@ -47,6 +47,13 @@ func (l *leader) recordNumber(s *session, machine unit.NodeID, run unit.Mark) {
 	}
 }
 
+// gaveNumberAway reports whether this ledger has given such a run's number to another run of a pair. Either would take
+// the other's check-in for an earlier one, so only the run that the register names may check in.
+func (l *leader) gaveNumberAway(node unit.NodeID, run unit.Mark) bool {
+	_, paired := l.plan.Partner(node)
+	return paired && l.isHomeOf(node) && l.ahead.Newest(node).Ties(wire.Run{Number: run.Number, ID: run.Run})
+}
+
 // mayHaveForgotten reports whether an edge may have run under an earlier generation. Its own number shows that
 // if the refounding undid the plan that first added it.
 func (l *leader) mayHaveForgotten(node unit.NodeID, seen unit.RunNumber) bool {

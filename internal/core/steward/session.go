@@ -109,6 +109,10 @@ func (l *leader) checkIn(s *session, machine unit.NodeID, m *wire.CheckIn) {
 	}
 	a := l.ahead.Account(s.node)
 	if repeat := a != nil && l.ahead.Current(ledger.Caller{Node: s.node, Epoch: a.Epoch, Run: m.Mark.Run}) != nil; !repeat {
+		if l.gaveNumberAway(s.node, m.Mark) {
+			l.sendStanding(s)
+			return
+		}
 		l.recordNumber(s, machine, m.Mark)
 		l.tick()
 		if !l.free(ledger.Op{CheckIn: &ledger.CheckIn{Node: s.node, Request: *m, Term: l.horizonCovering(s.node, m.Until), Outlasts: l.outlastsFence(s.node, m.Until)}}) {

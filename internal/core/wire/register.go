@@ -14,6 +14,9 @@ type Run struct {
 	ID     unit.RunID     `pb:"2"`
 }
 
+// Ties reports whether two runs have the same number. A lone member that is cloned or put back can give one twice.
+func (r Run) Ties(o Run) bool { return r.Number != 0 && r.Number == o.Number && r.ID != o.ID }
+
 // TakeNumber asks home for the next run number. It is refused if home has given a higher one than Seen,
 // so a late repeat cannot supersede the run that has followed its sender.
 type TakeNumber struct {

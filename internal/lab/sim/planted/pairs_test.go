@@ -47,6 +47,10 @@ var pairBugs = []bug{
 
 	{"of two halves that can only break, the shorter log does", check.WorseLog, byPairs,
 		"edge/pair/standby.go", "return cmp.Or(s.End().Compare(theirs.End), ownNodeFirst) > 0", "if BUG { return cmp.Or(theirs.End.Compare(s.End()), ownNodeFirst) > 0 }; return cmp.Or(s.End().Compare(theirs.End), ownNodeFirst) > 0"},
+	{"home checks in a half whose number it has given to the other", check.Stuck, "TestAHalfWhoseNumberIsAnothersIsNotCheckedIn",
+		"steward/session.go", "if l.gaveNumberAway(", "if !BUG && l.gaveNumberAway("},
+	{"a half goes on although the other has its number", check.NeedlessBreak, "TestOfTwoHalvesWithOneNumberOnlyTheRegisteredOneRuns",
+		"edge/pairing.go", "tied = r.edge != nil", "tied = !BUG && r.edge != nil"},
 	{"a leader tells home that it is paired before its log says so", check.Usurper, "TestALeaderLogsThatItIsPairedBeforeItTellsHome",
 		"edge/pair/leader.go", "l.c.Log.Synced() < l.loggedBy", "!BUG && l.c.Log.Synced() < l.loggedBy"},
 	{"a leader logs that it is alone before home has agreed", check.Usurper, "TestALeaderThatHomeHasNotFreedDoesNotGoOnAlone",

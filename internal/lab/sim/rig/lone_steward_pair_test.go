@@ -38,17 +38,26 @@ func TestAStandbyTakesOverUnderOneStewardMachine(t *testing.T) {
 	})
 }
 
-// takeOverAsHomeIsCloned has the standby take a number from its home, and check in with a clone that lacks it.
-// That has lost no promise, so no node speaks against it. The old leader answers its canvass, but has yet to follow or to ask for a number.
-func (c *couple) takeOverAsHomeIsCloned() {
-	home, before, cuts := c.Plan().Hosts()[0], c.Check.View(c.own).Run, c.Net.Blocked
+func isCheckIn(m wire.Message) bool { _, is := m.(*wire.CheckIn); return is }
+
+// numberAsHomeIsCloned has the standby take a number from its home, which then gives way to a clone that lacks it. It returns that clone's node.
+func (c *couple) numberAsHomeIsCloned() unit.NodeID {
+	home, before := c.Plan().Hosts()[0], c.Check.View(c.own).Run
 	original := c.Machines[home]
 	c.own.PowerOff()
-	c.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { _, is := m.(*wire.CheckIn); return is }
+	c.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { return isCheckIn(m) }
 	c.Run(100 * time.Millisecond)
 	c.Replace(home).Disk.RollBack(original.Disk.Image())
 	c.within(5*time.Second, "the original gives the standby a number", func() bool { return c.Check.View(c.standby).Run > before })
 	original.PowerOff()
+	return home
+}
+
+// takeOverAsHomeIsCloned has the standby check in with that clone. That has lost no promise, so no node speaks against it.
+// The old leader answers its canvass, but has yet to follow or to ask for a number.
+func (c *couple) takeOverAsHomeIsCloned() {
+	cuts := c.Net.Blocked
+	home := c.numberAsHomeIsCloned()
 	c.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
 		_, asks := m.(*wire.TakeNumber)
 		return asks && from == c.own.ID || from == c.standby.ID && to == c.own.ID
@@ -74,6 +83,56 @@ func TestARunWhoseNumberItsHomeHasForgottenIsTheOnlyHolder(t *testing.T) {
 		c.takeOverAsHomeIsCloned()
 		c.cut(c.standby, c.own)
 		c.Run(10 * time.Second)
+		c.hasLostNothing(0)
+	})
+}
+
+// The clone gives the old leader the number that the standby has. The standby's check-in comes only after the old leader has admitted.
+func TestOfTwoHalvesWithOneNumberOnlyTheRegisteredOneRuns(t *testing.T) {
+	scriptOn(t, pairUnderOneMachine, 4, func(s *stage) {
+		c := coupleOn(s)
+		cuts := c.Net.Blocked
+		home := c.numberAsHomeIsCloned()
+		c.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			return from == c.standby.ID && (to == c.own.ID || isCheckIn(m))
+		}
+		number := c.Check.View(c.standby).Run
+		c.Start(home)
+		c.StartOn(c.own)
+		if c.serves(10*time.Second, "the old leader serves"); c.Check.View(c.own).Run != number {
+			c.fatalf("the old leader does not have the number %d", number)
+		}
+		c.Net.Blocked = cuts
+		c.pairsAgain()
+		c.hasLostNothing(0)
+	})
+}
+
+// The standby has not heard of the other run when its check-in arrives, and the other run's comes later.
+func TestAHalfWhoseNumberIsAnothersIsNotCheckedIn(t *testing.T) {
+	scriptOn(t, pairUnderOneMachine, 4, func(s *stage) {
+		c := coupleOn(s)
+		cuts := c.Net.Blocked
+		home := c.numberAsHomeIsCloned()
+		number, asked, tied := c.Check.View(c.standby).Run, false, false
+		c.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			if r, is := m.(*wire.Register); is && r.Newest.Number == number && r.NewestOn.Has(pairedEdge, c.own.ID) {
+				tied = true
+			}
+			_, numbers := m.(*wire.TakeNumber)
+			if from != c.standby.ID || !isCheckIn(m) {
+				return from == c.standby.ID && to == c.own.ID || from == c.own.ID && (isCheckIn(m) || numbers && !asked)
+			}
+			asked = true
+			c.After(time.Second, func() { c.Machines[home].Do(func() { c.Node(home).Receive(from, m) }) })
+			return true
+		}
+		c.Start(home)
+		c.StartOn(c.own)
+		c.within(10*time.Second, "the old leader has the number too", func() bool { return tied })
+		c.confirmsNothing(c.standby, 3*time.Second)
+		c.Net.Blocked = cuts
+		c.pairsAgain()
 		c.hasLostNothing(0)
 	})
 }
