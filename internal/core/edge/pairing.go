@@ -130,8 +130,8 @@ func (r *Runner) number() unit.RunNumber {
 func (r *Runner) showsTakeover(message wire.Message) bool {
 	named, tied := start.Testimony(message).Number, false
 	switch m := message.(type) {
-	case *wire.Standing:
-		tied = r.edge != nil && m.Newest.Ties(r.edge.run())
+	case *wire.Standing: // A run that has gone on alone bears the number of the one before it.
+		tied = r.edge != nil && !r.edge.isRegistered() && r.edge.state.Lineage.Alone() == 0 && m.Newest.Ties(r.edge.run())
 	case *wire.Mirror:
 		named = m.Number
 	case *wire.Mirrored:
