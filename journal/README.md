@@ -344,6 +344,7 @@ A seed is one random run of the simulator, and a sweep is many of them. These en
 - [The first check of 0.9.0](the-first-check-of-0.9.0.md)
 - [The second check of 0.9.0](the-second-check-of-0.9.0.md)
 - [The third check of 0.9.0](the-third-check-of-0.9.0.md)
+- [A second reading of 0.9.0](a-second-reading-of-0.9.0.md). The rewritten contract, the changed checkers, and a number that two halves both had.
 - [The last check of 0.9.0](the-last-check-of-0.9.0.md)
 - [The features of 0.9.0 together, judged by what callers saw](the-new-features-together.md)
 - [The sweep of 0.8.0: failures other than `stuck`](wrong-answers-in-the-sweep-of-0.8.0.md)
