@@ -42,6 +42,8 @@ The writer of the page on recovery had guessed at some terse sentences. Those ab
 | The simulator's `checkedInSince` | It could have switched `checkOtherHalf` off, if home heard of a break before the checker did. It has not: that check still catches its planted bug, in 26 seeds. |
 | The simulator's three excuses for breaks and orders, its images' declarations, and `releaseProtected` | Each follows a cause that the real product has. The last hides no leak, since the links are still filled after the releases. |
 | The simulator's `hasPassed` | **Looser in one case.** After the clocks go wrong, it takes the whole step off every later deadline, also one that a sound or a slewing clock has stated. That is only in a trial's last phase. Deadlines from before the fault, and the cover of each reservation, are held as before. It was not tightened, since the checker is not told whose clock stated a deadline. |
+| Its excuses for a start that was overtaken, a copy from before the key, a late hang-up, and a disk's lone runs | Each is tied to its cause, and the last only repeats the product's own ranking of logs. After the first three, the planted bugs of a pair's lost disk, its shorter log and its late order were still caught. |
+| The audit's idle streams | **A little looser.** A stream that ends while it is idle is opened again unrecorded, so one that the product dropped for no reason no longer fails the next call. One that ends under a call still does. |
 | The webhook's test | It had come to repeat every notification after a 503. Those that are refused without a leader must again be refused at once. |
 | The manual's examples | Their waits are lengthened to 10 s, so those tests no longer show that 0.2 s is enough. |
 | The repeated CANCEL, and waiting for each edge's view | The tests were wrong, and are as strict about the product. |
