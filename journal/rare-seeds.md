@@ -52,3 +52,37 @@ An incarnation is named by a time, 0.5 to 1 s after the last one's at least. A c
 Going by the clock would end the doubt early if the clock had been set back, and such a cluster has no peer to tell the two apart. So it waits in both.
 
 This has [since been fixed](bugs/quick-breaks-ran-ahead-of-the-clock.md).
+
+## The sweep before 0.9.0
+
+Fresh seeds from 700000000 up ran on each new build: every seed with pairs, and a third or a quarter of the rest.
+
+| Commit | With pairs | Without | Failed |
+| --- | --- | --- | --- |
+| be2a78f5 | 2,948 | 3,192 | 2 |
+| 09b3380d | 2,122 | 2,287 | 0 |
+| 9dbb032e | 1,250 | 1,357 | 0 |
+| 8c729667 | 3,068 | 3,306 | 3 |
+| 4c210a66 | 2,207 | 2,351 | 2 |
+| d7f650d9 | 864 | 690 | 0 |
+| 7df2e221 | 995 | 800 | 0 |
+| 88f8ac36 | 2,377 | 1,915 | 0 |
+| 0d1f05f0 | 2,424 | 1,938 | 4 |
+| 4531f34a | 1,198 | 951 | 3 |
+| 7c5814a3 | 1,087 | 874 | 1 |
+| ea42d76b | 635 | 511 | 0 |
+| 17cbba1d | 1,020 | 819 | 0 |
+| All | 22,195 | 20,991 | 15 |
+
+| Seeds | At fault | Outcome |
+| --- | --- | --- |
+| 700103503, 700200159 | Home | [Fixed](bugs/home-had-not-numbered-the-run.md) |
+| 701004475 | The edge | [Fixed](bugs/a-muted-leader-panicked-in-its-stop.md) |
+| 701500935 | A pair's start | [Open](bugs/a-replaced-half-broke-its-pair.md). Chaos can still meet it. |
+| 701703859 | Chaos, which went past [a limit](bugs/a-snapshot-from-before-trust-was-withdrawn.md) | Chaos can still meet it. |
+| 700603514 | The simulated disk | [Corrected](bugs/a-simulated-snapshot-dropped-a-declaration.md) |
+| 700600659, 700601583 | The last test of a seed | [Corrected](bugs/a-full-link-was-called-leaked.md) |
+| 700900747, 701500855, 701501995, 701602627, 701701534, 701702199, 701802926 | The checker | Corrected: [1](bugs/a-deposed-leader-passed-for-paired.md), [2](bugs/two-breaks-that-were-called-needless.md), [3](bugs/a-fast-clocks-deadline-was-read-as-true.md), [4](bugs/a-late-hang-up-parted-a-healed-pair.md), [5](bugs/an-old-copy-was-rightly-passed-over.md), [6](bugs/a-replaced-half-broke-its-pair.md), [7](bugs/an-old-disks-lone-run-ranked-inside-a-copy.md) |
+
+Nearly every failure had a cause of its own, and they came no more slowly at the end. So there are more to find, and most are likely to be the checker's.
+The simulator has no certificates, so no seed sends one to a running node.
