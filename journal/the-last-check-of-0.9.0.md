@@ -64,3 +64,18 @@ The link was 94.5% full, and had been over 95% within the last 100 ms. A quiet e
 That is the [clump](../docs/concepts/false-rejects.md) that the manual describes, at its smallest, and it is not fixed. More slack for quiet edges must come from busy ones, and there was no time to measure that trade.
 
 The audit allows 10 in a million, but judges each trial by itself, so one in its 20,000 requests fails it. Counting over the whole run would pass these, and also 14 in one trial, so the rule stays.
+
+## The runs before the last
+
+All 78 trials ran once, in three batches, on 5b0e9f78, 1a52ecb1 and 7c5814a3. They had eight cores of a machine whose load average reached 200. **None had a wrong answer, and none lacked its evidence.**
+
+| Trials | What they missed |
+| --- | --- |
+| Most | 5 ms, which such a machine cannot judge. `quiet` had 2.2 ms. |
+| `outages` | The documented limit. |
+| `trusted-sites` | One call failed on an idle stream, as above. It was run again after that fix, and missed only 5 ms. |
+| `alone-boxes`, `snapshots`, `features`, `dark-cabinets`, `seats` | They had stalls, and some had false rejects or slow restarts. Each had two or three cores, where it needs four, and the bare write's p99 was 31 ms to 1.9 s. |
+
+**Whether the heaviest trials meet 5 ms on a quiet machine is not known.** Three runs on a 32-core virtual machine were meant to show it, but its cores waited for their host, for 60 to 393 s in all.
+In the least disturbed, `hints` had 4.6 ms and `trusted-half-disks` 4.5. In the others, `trusted-sites`, `pair-night`, `exports`, `atomics` and `alone-boxes` had 12 to 79 ms.
+The best for `trusted-sites` on the busy machine was about 5 to 6 ms. In one such run, calls had 3.8 ms at a lone edge, 4.7 at a pair, and 5.7 at a pair through a gateway. The load's own delay in sending, 1.2 ms at p99 in `quiet`, counts too.
