@@ -373,6 +373,8 @@ These say how things are measured, and what each round of changes cost. [Figures
 
 These are records. Their figures, and some of the mechanisms that they measured, belong to the commits that they name.
 
+- [The figures of 0.9.0, run by run](figures-of-0.9.0.md)
+- [The figures before they were measured again for 0.9.0](figures-before-0.9.0.md)
 - [The figures, as published with 36f29d99](figures-at-36f29d99.md)
 - [What the fixes cost one edge](what-the-fixes-cost-an-edge.md)
 - [What the fixes to the policy cost](policy-fixes-measured.md)

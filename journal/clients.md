@@ -67,6 +67,6 @@ A storm of quick wishes, through a proxy that loses, delays and repeats calls, f
 
 ## What it costs
 
-[The figures](../docs/figures.md#the-clients) have the times. A change of channel takes 0.6 to 3.2 ms at the median, sync included, and the number of other reservations does not show.
+[The figures](figures-before-0.9.0.md#the-clients) have the times. A change of channel takes 0.6 to 3.2 ms at the median, sync included, and the number of other reservations does not show.
 Python spends 1.2 to 1.9 ms of CPU on a change, against 0.4 to 0.9 on a plain call. It starts a thread for each call of a session, since a socket's time-out does not bound a call, and prints two statuses.
 A box makes a call every half minute, so we left that.

@@ -62,7 +62,7 @@ So false hints no longer undo the gain, though one caller's still cost plain cal
 
 A lead that varies widely is what remains. Such a hint really must hold its slack for 300 ms on average, and a table cannot know more than its caller does. False hints also cost messages: each is fetched, given up and handed back.
 
-[The manual](../docs/figures.md#what-callers-can-do) has the six scenarios at 400 edges, the runs with faults, and real processes.
+[The figures](figures-before-0.9.0.md#what-callers-can-do) have the six scenarios at 400 edges, the runs with faults, and real processes.
 
 ## A second look
 
