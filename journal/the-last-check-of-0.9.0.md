@@ -74,7 +74,7 @@ All 78 trials ran once, in three batches, on 5b0e9f78, 1a52ecb1 and 7c5814a3. Th
 | Most | 5 ms, which such a machine cannot judge. `quiet` had 2.2 ms. |
 | `outages` | The documented limit. |
 | `trusted-sites` | One call failed on an idle stream, as above. It was run again after that fix, and missed only 5 ms. |
-| `alone-boxes`, `snapshots`, `features`, `dark-cabinets`, `seats` | They had stalls, and some had false rejects or slow restarts. Each had two or three cores, where it needs four, and the bare write's p99 was 31 ms to 1.9 s. |
+| `alone-boxes`, `snapshots`, `features`, `dark-cabinets`, `seats` | They had stalls, and some had false rejects or slow restarts. Each had two or three cores, where it needs four, and the bare write's p99 was 31 ms to 1.9 s. The first three were run again with four, and missed only 5 ms. |
 
 **Whether the heaviest trials meet 5 ms on a quiet machine is not known.** Three runs on a 32-core virtual machine were meant to show it, but its cores waited for their host, for 60 to 393 s in all.
 In the least disturbed, `hints` had 4.6 ms and `trusted-half-disks` 4.5. In the others, `trusted-sites`, `pair-night`, `exports`, `atomics` and `alone-boxes` had 12 to 79 ms.
