@@ -67,11 +67,15 @@ func (t *trial) runFastAlike() {
 	reboots, slews := pick(t.rand, 0, 0.5, 1, 1), t.chance(0.3)
 	t.Logf("FAULT the wall clocks of %v run ahead by %v, slewed: %v", fast, step, slews)
 	t.counts[fastAlike]++
+	slewsFor := min(12*step, term)
+	if slews {
+		step = slewsFor / 12 // A clock gets no further in that time.
+	}
 	t.Check.ClocksRunAhead(step)
 	for _, id := range fast {
 		if clock := &t.Machines[id].Clock; slews {
 			clock.Slew(chronySlew)
-			t.After(min(12*step, term), func() { clock.Slew(0) })
+			t.After(slewsFor, func() { clock.Slew(0) })
 		} else {
 			clock.Step = step
 		}
