@@ -24,6 +24,8 @@ Four guarantees are narrower than 0.8.0's, and the changelog had given the featu
 - An expired reservation's room can be freed up to 300 ms later after a reboot or a step of the clocks.
 - `trust_sync` is the operator's word that no sync is dropped.
 
+A snapshot from before `trust_disk` was withdrawn, which goes on alone, is rightly a limit: to an edge that is cut off it is the same history as a power loss under the old topology. It is new since 0.8.0, and the guarantees now name it among what is not covered.
+
 The writer of the page on recovery had guessed at some terse sentences. Those about a member that is written over, and a close that only the old disk can save, agree with the code. Those about the journal's two copies and a region's outside witnesses agree with the other pages. The one about a copied member that is needed to remove another was not traced.
 
 ## Checkers and tests
@@ -41,7 +43,7 @@ The writer of the page on recovery had guessed at some terse sentences. Those ab
 | The end-to-end harness on the shared rig | The same time-outs, and a crash still fails its test. |
 | The simulator's `checkedInSince` | It could have switched `checkOtherHalf` off, if home heard of a break before the checker did. It has not: that check still catches its planted bug, in 26 seeds. |
 | The simulator's three excuses for breaks and orders, its images' declarations, and `releaseProtected` | Each follows a cause that the real product has. The last hides no leak, since the links are still filled after the releases. |
-| The simulator's `hasPassed` | **Looser in one case.** After the clocks go wrong, it takes the whole step off every later deadline, also one that a sound or a slewing clock has stated. That is only in a trial's last phase. Deadlines from before the fault, and the cover of each reservation, are held as before. It was not tightened, since the checker is not told whose clock stated a deadline. |
+| The simulator's `hasPassed` | **Looser in one case.** After the clocks go wrong, it took the whole step off every later deadline, which for a slewing clock could be hours, far more than it had gained. It now takes off only what a clock can have gained. A deadline that a sound clock has stated beside fast ones still gets that allowance. That is only in a trial's last phase. Deadlines from before the fault, and the cover of each reservation, are held as before. The rest was not tightened, since the checker is not told whose clock stated a deadline. |
 | Its excuses for a start that was overtaken, a copy from before the key, a late hang-up, and a disk's lone runs | Each is tied to its cause, and the last only repeats the product's own ranking of logs. After the first three, the planted bugs of a pair's lost disk, its shorter log and its late order were still caught. |
 | The audit's idle streams | **A little looser.** A stream that ends while it is idle is opened again unrecorded, so one that the product dropped for no reason no longer fails the next call. One that ends under a call still does. |
 | The webhook's test | It had come to repeat every notification after a 503. Those that are refused without a leader must again be refused at once. |
@@ -49,6 +51,8 @@ The writer of the page on recovery had guessed at some terse sentences. Those ab
 | The repeated CANCEL, and waiting for each edge's view | The tests were wrong, and are as strict about the product. |
 
 "Excuse a leader's syncs for three seconds after a large frame" changes the product, and no checker. For those seconds a slow sync does not make a leader hand over. A disk that stalls then is still found by the rule for stalled disks, later than the usual 50 ms. That needs a frame of 4 MiB.
+
+Two fixes for tests that failed on a busy machine changed the product too. An early refusal waits for the end of its request, and a leader that stops waits up to 2 s for its successor. Each wait has a bound, and neither touches what is decided or saved. They were only read.
 
 ## The fixes for failing seeds
 
