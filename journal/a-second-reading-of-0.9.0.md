@@ -15,6 +15,7 @@ The guarantees were compared sentence by sentence with those of 3a16daec and of 
 | Events | A slow reader "slows nobody", which was new, and is false behind a proxy that shares connections. | Removed. |
 | API reference, retries | `unconfirmed` was only for restored reservations, and no longer ended with the fence. | Both corrected. |
 | Known issues | The entry about a thief's fence no longer said that `fence end` does not free it. | Restored. |
+| Guarantees, known issues | They said that "a few" or "some" edges miss 5 ms on one-core machines. In the release's run, two thirds of the undisturbed ones did. | They say "most". |
 | Guarantees | Since before the rewrite, nothing said that those for tenants and an edge's key begin with `finish-upgrade` in a cluster from before 0.8.0. | Restored from 0.8.0's page. |
 
 Four guarantees are narrower than 0.8.0's, and the changelog had given the feature without its price. It now says these:

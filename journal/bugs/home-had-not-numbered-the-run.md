@@ -25,7 +25,7 @@ Neither run was the later one, so home checked both in, one after the other. All
 For an edge with a standby, home now refuses a check-in whose number it has given to another run. A half that hears of such a run stands by, as it does for a later one. All 108 runs then passed. Both rules are needed: with only the first the edge still breaks, and with only the second a check-in that is already on its way is taken, and the two never pair.
 The ledger's rule is unchanged, since 0.8.0's replicas apply it too.
 
-The first version of that fix passed every script, and left three of the first few hundred chaos seeds with pairs `stuck` (930001155, 930001771 and 930002019). A run that goes on alone bears the number of the run before it, so it took that run for a rival, stood by, went on alone again, and so on. The rule now holds only for a run that has a number of its own, and has yet to check in.
+The first version of that fix passed every script, and left three of the first few hundred chaos seeds with pairs `stuck` (930001155, 930001771 and 930002019). A run that goes on alone bears the number of the run before it, so it took that run for a rival, stood by, went on alone again, and so on. The rule now holds only for a run that has a number of its own, and has yet to check in. Those seeds then passed, among 666 with pairs.
 
 **What is left.** Two twins of an edge with no standby can still get one number in this way. That needs a second machine to run under the same id, and was not tried.
 
