@@ -8,6 +8,7 @@ Each set of runs had a fresh virtual machine with 32 AMD EPYC cores that ran not
 - **0.9.0 takes half of 0.8.0's processor time in the stadium, and about three quarters of its p99.** The aims were 0.5 and 0.6.
 - **Three edges at 6,000 reserves a second are no faster than on 0.8.0,** as far as six rounds can show. 0.8.0 had the lower p99 in two of them. The machine mattered more than the build: both were 2 ms slower on one than on the other.
 - **Saturated JSON over HTTP/2 costs 3% to 9% more than on 0.8.0,** in all six phases, though it answered as many calls. That was not profiled.
+- **A flood slows a quiet tenant by a third to a half more than on 0.8.0,** in both floods that were compared. That showed only after the code was frozen.
 - **Plain callers get 1% more false rejects,** for a reason that was not found.
 - **The floor had stopped working.** The Go client now asks each edge who leads its pair. `benchmarks/cpufloor` took that call for a Release and panicked, which cost one set of runs. No test runs it. It now leaves the call open, as an edge does.
 
@@ -19,6 +20,8 @@ Not measured again were the grid, the simulated outages, the stalls, the crowds,
 | --- | --- | --- | --- | --- |
 | 0.8.0 | 2.67; 2.51; 2.32 | 5.44; 4.83; 4.70 | 32.9%; 31.7%; 30.7% | 48; 48; 47 |
 | 3a16daec, by turns with it | 1.78; 1.75; 1.82 | 3.50; 3.79; 3.78 | 16.1%; 16.4%; 16.3% | 50; 50; 50 |
+| 0.8.0, on another machine | 3.01; 2.67; 2.22 | 6.56; 5.44; 4.70 | 33.5%; 32.6%; 29.8% | 48; 49; 47 |
+| 9d81a7e5, the frozen code, by turns with it | 1.96; 1.85; 2.10 | 3.94; 3.87; 4.54 | 17.4%; 16.8%; 17.3% | 49; 49; 49 |
 | 666b45e, on another machine | 0.91; 0.97; 0.92 | 1.90; 2.04; 1.97 | 18.7%; 19.8%; 18.9% | 29; 28; 29 |
 | 4531f34a, by turns with it | 1.74; 1.80; 1.79 | 3.55; 3.70; 3.68 | 16.3%; 16.0%; 15.9% | 50; 50; 50 |
 
@@ -229,3 +232,19 @@ All of these are of 4531f34a. Times are in ms.
 | Beside new ids | 3.73, 4.03; 4.20, 4.02; 3.01, 4.67 |
 
 The export to NATS printed no row. Its error was not kept, but nats-server had not been installed for these runs.
+
+## The highest rate and two floods, beside 0.8.0
+
+Both looked worse than the older figures, so they were run beside 0.8.0. The first set, of 84be289a, says nothing. Its machine waited 34 to 415 s for its host's processors in each run of about 70 s, and both builds had p99s of up to seconds.
+The second set was quiet. Each build ran its own `benchmarks/edge`.
+
+| p99, ms | 0.8.0 | 9d81a7e5 |
+| --- | --- | --- |
+| Stream; 12,500 reserves a second | 4.61; 4.35; 3.21 | 4.58; 3.29; 5.47 |
+| 25,000 | 6.97; 8.70; 4.54 | 6.08; 3.79; 7.26 |
+| 37,500 | 13.6; 16.3; 7.93 | 7.42; 5.25; 18.9 |
+| A quiet tenant beside `calls` | 6.59; 6.05; 6.72 | 8.96; 8.19; 9.47 |
+| Beside `waits` | 7.42; 7.10; 8.77 | 9.92; 12.5; 12.3 |
+
+So the highest rate had fallen by 0.8.0, and this release is no worse. **The floods are worse in this release,** in all six pairs.
+The flood's own calls were answered 8% to 64% more often in each pair, so a turn may now take in more of them before the quiet tenant's. That is a guess, and nothing was profiled.
