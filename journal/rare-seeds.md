@@ -86,3 +86,35 @@ Fresh seeds from 700000000 up ran on each new build: every seed with pairs, and 
 
 Nearly every failure had a cause of its own, and they came no more slowly at the end. So there are more to find, and most are likely to be the checker's.
 The simulator has no certificates, so no seed sends one to a running node.
+
+## The last sweep of 0.9.0
+
+Once the code was frozen, fresh seeds ran at 9d81a7e5, in batches of 5,000 with none left out. Ten batches were planned, and six ran. The output does not say which seeds have pairs, so those were counted with `chaos.HasPairs`.
+
+| First seed | With pairs | Without | Failed |
+| --- | --- | --- | --- |
+| 800000000 | 1,191 | 3,809 | 0 |
+| 800005000 | 1,196 | 3,804 | 1 |
+| 800010000 | 1,181 | 3,819 | 0 |
+| 800015000 | 1,187 | 3,813 | 0 |
+| 800020000 | 1,180 | 3,820 | 0 |
+| 800025000 | 1,188 | 3,812 | 1 |
+| All | 7,123 | 22,877 | 2 |
+
+A model tester traced both failures, so none is left undiagnosed. Neither is a new bug of the product, and neither the product nor the checker was changed.
+
+| Seed | Check | At fault | On 0.8.0 |
+| --- | --- | --- | --- |
+| 800009067 | `revived` | A known issue, which the checker means to excuse | It lists the same issue. |
+| 800025297 | `over-granted` | Chaos, which went past [a limit](bugs/a-snapshot-from-before-trust-was-withdrawn.md) | No edge goes on alone there. |
+
+**800009067.** An edge took a `Release` at 2.37 s, lost its disk at 2.74 s, and broke. At 3.19 s it went back to an image from 1.79 s, undeclared, along with both of its backups and every member of both stewards. So no node that it asked had heard of the `Release`, and after a refounding its second break passed for a power loss. At 22.88 s it admitted a late copy of the `Reserve`.
+That is [an old image that nobody heard past](../docs/known-issues.md#a-disk-that-is-restored-in-place-passes-for-a-power-loss-if-no-node-has-heard-of-what-it-lost). `checkLateCopy` excuses it only if the break that first follows the `Release` passes for a power loss. Here that break was the lost disk's, which the image then undid.
+
+**800025297.** A plan withdrew an edge's `trust_disk` at 0.88 s. At 1.29 s the edge and both steward machines went back, undeclared, to an image from 0.23 s. Its home had no leader, so after 2 s the edge went on alone by the old plan, with the old log's quota. A link of 40,000 kbps then had 41,417 live or in edges' hands, and the run ended there.
+That is the story of 701703859, except that the edge was not cut off. Both of its backups were in reach and knew better, but with steward machines [a start cannot ask them without home](going-on-alone.md). The guarantees said that such an edge answers only until a node that knows better is in reach. They now name this exception.
+
+Each seed has a test in `internal/lab/sim/chaos/known_test.go` that replays it and expects its violation. Those are not scripted stories, so a change to the nodes or the faults can make them fail with nothing fixed.
+
+The same tester read [the fix for two halves with one number](bugs/home-had-not-numbered-the-run.md), and found no way for it to lose a call or overbook. In 224 scripted runs, which were not kept, nothing, one half, both halves or home went down just after the tie. All paired again and lost nothing.
+One case was only argued. A run that has already checked in never makes way for a tie, so home could refuse it until one of the halves starts again. That needs a lone home that is refounded and then cloned, and another half that takes the same number and dies.
