@@ -76,6 +76,39 @@ All 78 trials ran once, in three batches, on 5b0e9f78, 1a52ecb1 and 7c5814a3. Th
 | `trusted-sites` | One call failed on an idle stream, as above. It was run again after that fix, and missed only 5 ms. |
 | `alone-boxes`, `snapshots`, `features`, `dark-cabinets`, `seats` | They had stalls, and some had false rejects or slow restarts. Each had two or three cores, where it needs four, and the bare write's p99 was 31 ms to 1.9 s. The first three were run again with four, and missed only 5 ms. |
 
-**Whether the heaviest trials meet 5 ms on a quiet machine is not known.** Three runs on a 32-core virtual machine were meant to show it, but its cores waited for their host, for 60 to 393 s in all.
+**Those runs left open whether the heaviest trials meet 5 ms on a quiet machine.** Three runs on a 32-core virtual machine were meant to show it, but its cores waited for their host, for 60 to 393 s in all.
 In the least disturbed, `hints` had 4.6 ms and `trusted-half-disks` 4.5. In the others, `trusted-sites`, `pair-night`, `exports`, `atomics` and `alone-boxes` had 12 to 79 ms.
 The best for `trusted-sites` on the busy machine was about 5 to 6 ms. In one such run, calls had 3.8 ms at a lone edge, 4.7 at a pair, and 5.7 at a pair through a gateway. The load's own delay in sending, 1.2 ms at p99 in `quiet`, counts too.
+
+## The last run
+
+These ran on 9d81a7e5, after the last change to the product. Later commits change only documents and add two tests.
+
+**The whole audit exited with 4, which is the best that it can give.** It ran once, with `--parallel 4` on 28 cores of an otherwise idle machine, but for one tester's simulations on four more cores in the first eight minutes. It took 26 minutes.
+
+| Of all 78 trials | Result |
+| --- | --- |
+| Wrong answers, losses and overbookings | None |
+| Settled false rejects, apart from the thin link's | None in 1,204,414 requests |
+| The p99 of settled answers | 1.8 to 3.4 ms. The folders were in memory, so this times no real sync. |
+| Documented limits | `outages` met the late return of a dead edge's quota, by 12 s. |
+
+So the slow answers of the earlier runs were the crowding's, and the guess that `trusted-sites` would miss 5 ms was wrong: it had 2.0. The rare false reject just below 95% did not come in this run, and is still not fixed.
+
+| Other check | Result |
+| --- | --- |
+| Fresh chaos seeds | [Two of 30,000 failed](rare-seeds.md), one by a known issue and one by a stated limit. The aim was 50,000, and a seed takes nearly twice the processor time that was planned for. |
+| The testers' 331 scripts of earlier bugs | 316 held. One of those reads a page of the manual that has moved, and was given a copy at the old path. The other 15 rely on behaviour that was changed on purpose, and [their replacements](../experiments/cases/README.md) held. One of the 15, `tenant-option-breaks-a-stream`, reports its bug, since its tenant books links that are no path. |
+| The folders of every release | All open whole. |
+| A rolling upgrade from 0.8.0 and back, under load | It passed. |
+| The README's first command, from a clone by a `file://` URL, from the archive, and with the Debian package's program | Each passed. |
+
+An earlier run of those scripts found a regression. `examples/renew.py` had come to need the Python package, so two scripts could not start it. Once it did start, it stayed 4.5 s past its reservation's expiry, trying to release it. It now runs from a clone or an archive as it is, and exits at once.
+
+## What is unfinished
+
+- **The main job's aim is missed.** On [separate one-core machines](the-release-on-separate-machines.md) most edges are over 5 ms, and no run has had more than 500 machines.
+- **At [10,000 edges](ten-thousand-edges.md)** the busiest steward machine sends over twice the aim, and an edge's memory grows with the fleet. The leader's float would help, and is only an unsafe patch, which no user can reach.
+- **Four things are worse than in 0.8.0, and not mended.** A lesser class can [lose its room while it waits to move](outlooks.md#others-take-the-room-meanwhile). With untrusted disks a burst can [take all the slack](room-after-a-break.md#what-lean-slack-costs-on-a-small-link). Plain false rejects are 1% higher, and some floods slow a quiet tenant more; [neither cause was found](figures-of-0.9.0.md).
+- **Chaos's checker was changed eleven times** in the last sweep, each time to allow something that had failed. [A second reader](a-second-reading-of-0.9.0.md) judged those mostly by reading, and one is still looser than it need be. Chaos's operator also still issues a new folder to get out of one known issue.
+- **No seed renews a certificate,** and the dashboard has never been loaded in Grafana.
