@@ -72,6 +72,9 @@ func TestANodeThatWasUpgradedTooSoonJoinsAfterFinishUpgradeOnTheReleaseBefore(t 
 		eventually(t, func() error { return errorOf(f.try(old, "finish-upgrade")) })
 		eventually(t, func() error { return f.runsAt(edge, 7) })
 		f.expectHeld(sessions)
+		if hasJournal(edge.dir) == nil {
+			t.Error("an edge that may still go back to 0.8.0 has a journal")
+		}
 	}
 }
 
@@ -152,5 +155,6 @@ func convertsOnlyWhole(t *testing.T, f *fleet, old string) {
 	f.awaitServing(f.all()...)
 	eventually(t, func() error { return errorOf(f.try(binary, "finish-upgrade")) })
 	eventually(t, func() error { return f.runsAt(early[0], int(plan.SupportedFeatures)) })
+	eventually(t, func() error { return hasJournal(early[0].dir) })
 	f.expectHeld(sessions)
 }

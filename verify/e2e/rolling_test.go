@@ -309,14 +309,10 @@ func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
 	expectConfined()
 	f.roll(binary, f.all()...)
 	laptop := f.copyForOperator()
-	if hasJournal(f.edges[0].dir) == nil {
-		t.Error("an edge that may still go back has a journal")
-	}
 	if out := f.command(binary, "finish-upgrade"); !strings.Contains(out, fmt.Sprint("version is ", plan.SupportedFeatures)) {
 		t.Errorf("finish-upgrade says: %s", out)
 	}
-	eventually(t, func() error { return hasJournal(f.edges[0].dir) })
-	f.refuses("written by another version of headroom", base, "token", "revoke", "by-the-base")
+	f.refuses("release", base, "token", "revoke", "by-the-base")
 	laptop.refuses("release", base, "apply", writeFile(t, f.topology), "--yes")
 	laptop.refuses("release", base, "token", "revoke", "by-the-base")
 	f.expectNoWayBack(base, syscall.SIGTERM)

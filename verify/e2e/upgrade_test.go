@@ -33,7 +33,7 @@ func unlocked(dir string) error {
 // A stopped cluster has no claim on its ports, so this test does not run beside others.
 func TestTheFoldersOfEachReleaseOpenWhole(t *testing.T) {
 	var ports sync.Mutex // The releases are built at the same time, but their clusters take turns.
-	for commit, signal := range map[string]syscall.Signal{"7ac18fb": syscall.SIGTERM, "791aa89": syscall.SIGKILL, "14e712e": syscall.SIGTERM, "f8b4096": syscall.SIGKILL, "cadb773": syscall.SIGTERM, "36f29d99": syscall.SIGKILL, "f3e7481d": syscall.SIGKILL, "6ead4b46": syscall.SIGTERM} {
+	for commit, signal := range map[string]syscall.Signal{"7ac18fb": syscall.SIGTERM, "791aa89": syscall.SIGKILL, "14e712e": syscall.SIGTERM, "f8b4096": syscall.SIGKILL, "cadb773": syscall.SIGTERM, "36f29d99": syscall.SIGKILL, "f3e7481d": syscall.SIGKILL, "6ead4b46": syscall.SIGTERM, "207a44ba": syscall.SIGKILL} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			program, dir := buildRelease(t, commit), t.TempDir()

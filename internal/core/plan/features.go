@@ -12,8 +12,10 @@ const (
 	BaseFeatures Features = 7
 	// GrowthFeatures adds all that release 0.9.0 writes or sends beyond that.
 	GrowthFeatures Features = 8
+	// MendedFeatures adds all that is written or sent beyond release 0.9.0.
+	MendedFeatures Features = 9
 	// SupportedFeatures is the highest version that this program understands. A new cluster starts at it.
-	SupportedFeatures = GrowthFeatures
+	SupportedFeatures = MendedFeatures
 )
 
 // FeatureVersion is the version at which the cluster runs.

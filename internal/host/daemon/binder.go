@@ -25,7 +25,7 @@ type binder struct {
 	settled bool
 	failing bool
 
-	wantsJournal bool
+	features plan.Features // It is the highest version that a plan has had.
 }
 
 func (e effects) Bind() { signal(e.binder.asked) }
@@ -53,10 +53,16 @@ func (b *binder) update(stamp func(wal.Run) error) {
 		err = b.data.Bind()
 	}
 	p := b.plan()
-	b.wantsJournal = b.wantsJournal || p.Allows(plan.GrowthFeatures)
-	b.data.SetConverted(p.PredatesBase() || b.wantsJournal)
+	switch b.features = max(b.features, p.Features); {
+	case b.features >= plan.MendedFeatures:
+		b.data.SetCutoff(nodedir.Mended)
+	case b.features >= plan.GrowthFeatures, p.PredatesBase():
+		b.data.SetCutoff(nodedir.Converted)
+	default:
+		b.data.SetCutoff(nodedir.NoCutoff)
+	}
 	err = errors.Join(err, stamp(b.store.EdgeRun()))
-	if b.wantsJournal && b.data.StopsEarlierReleases() { // They would take logs that are behind their journal for damaged, or shorter.
+	if b.features >= plan.GrowthFeatures && b.data.Cutoff() >= nodedir.Converted { // Earlier releases would take logs that are behind their journal for damaged, or shorter.
 		b.store.UseJournal()
 	}
 	if err != nil && !b.failing {

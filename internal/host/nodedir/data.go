@@ -46,7 +46,7 @@ type Data struct {
 	stamp      stamp        // This is the latest that was read or written.
 	stampFile  fileIdentity // It is zero until this process has written a stamp.
 	logDir     fileIdentity // The logs were in this folder then.
-	converted  bool
+	cutoff     Cutoff
 	declaredIn fileIdentity // This is the putBackFile, which each declaration replaces.
 }
 
@@ -55,7 +55,7 @@ type Data struct {
 func (n *Node) OpenData() (*Data, error) { return n.openData(watchMachine(DataDir(n.Dir))) }
 
 func (n *Node) openData(machine func() machine) (*Data, error) {
-	d := &Data{node: n, dir: DataDir(n.Dir), machine: machine}
+	d := &Data{node: n, dir: DataDir(n.Dir), machine: machine, cutoff: NoCutoff}
 	d.stamp = stamp{versioned: current(), Cluster: n.Plan.Cluster, Node: n.ID}
 	err := os.MkdirAll(d.dir, 0o700)
 	if err == nil {

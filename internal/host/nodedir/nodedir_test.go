@@ -55,9 +55,9 @@ func TestDataIsRefused(t *testing.T) {
 	_, err := b.OpenData()
 	wantError(t, err, "another node")
 
-	check(os.WriteFile(filepath.Join(DataDir(b.Dir), stampFile), []byte(`{"format":3,"node":"x"}`), private))
+	check(os.WriteFile(filepath.Join(DataDir(b.Dir), stampFile), []byte(`{"format":4,"node":"x"}`), private))
 	_, err = b.OpenData()
-	wantError(t, err, "has format 3")
+	wantError(t, err, "has format 4")
 }
 
 func TestWrongFoldersAreExplained(t *testing.T) {

@@ -36,27 +36,37 @@ type stamp struct {
 	Stopped bool         `json:"stopped,omitempty"` // The node has stopped cleanly, and may since have been given to another user.
 }
 
-// convertedFormat is a stamp's once its node cannot go back: its plan states a feature version below the lowest, or its logs may have
-// a journal. The layout is the same. It stops earlier releases before they touch a log, and spares later starts the wait for the cluster.
-const convertedFormat = format + 1
+// A Cutoff is the format that a stamp states. The layout is the same in each, but a release refuses a format that it does not know,
+// and so keeps out of the folder before it has touched a log.
+type Cutoff int
 
-// unmarshalStamp lets load take convertedFormat too.
+const (
+	// NoCutoff lets the node go back to release 0.8.0.
+	NoCutoff Cutoff = format + iota
+	// Converted keeps out the releases before 0.9.0: the plan states a feature version below the lowest, or the logs may have a
+	// journal. It also spares later starts the wait for the cluster.
+	Converted
+	// Mended keeps out 0.9.0 too.
+	Mended
+)
+
+// unmarshalStamp lets load take the format of every Cutoff.
 func unmarshalStamp(b []byte, v any) error {
 	err := json.Unmarshal(b, v)
-	if head, is := v.(*versioned); is && head.Format == convertedFormat {
+	if head, is := v.(*versioned); is && head.Format > format && Cutoff(head.Format) <= Mended {
 		head.Format = format
 	}
 	return err
 }
 
-// Converted reports whether the stamp has, or is to get, convertedFormat.
-func (d *Data) Converted() bool { return d.converted }
+// Converted reports whether the stamp has, or is to get, at least that Cutoff.
+func (d *Data) Converted() bool { return d.cutoff >= Converted }
 
-// SetConverted takes effect with the next stamp.
-func (d *Data) SetConverted(converted bool) { d.converted = converted }
+// SetCutoff takes effect with the next stamp.
+func (d *Data) SetCutoff(c Cutoff) { d.cutoff = c }
 
-// StopsEarlierReleases reports whether the stamp that the folder has now is of convertedFormat.
-func (d *Data) StopsEarlierReleases() bool { return d.stamp.Format == convertedFormat }
+// Cutoff is that of the stamp which the folder has now.
+func (d *Data) Cutoff() Cutoff { return Cutoff(d.stamp.Format) }
 
 // fileIdentity leaves out the device number, which may change at a reboot. The birth time
 // tells apart files that were given the same inode; it is zero where the file system has none.
@@ -87,7 +97,7 @@ func (d *Data) checkStamp() error {
 	case found.Founder:
 		return d.checkFounder()
 	}
-	d.converted = found.Format == convertedFormat
+	d.cutoff = Cutoff(found.Format)
 	file, anchor, err := d.identifyFiles()
 	logs, logsErr := identifyLogs(d.LogDir())
 	err = errors.Join(err, logsErr)
@@ -150,9 +160,7 @@ func (d *Data) restamp(run wal.Run, stopped bool) error {
 	}
 	segments.anchor(d.LogDir())
 	next := d.stamp
-	if next.Format = format; d.converted {
-		next.Format = convertedFormat
-	}
+	next.Format = int(d.cutoff)
 	next.Logs = segments.after(d.stamp.Logs)
 	next.machine, next.Anchor, next.LogRun, next.Stopped = d.machine().or(d.stamp.machine), anchor, run, stopped
 	switch first := d.stampFile == (fileIdentity{}); {

@@ -20,7 +20,7 @@ import (
 // TestTheStateFilesOfReleases has the program of each release write them.
 func TestTheStateFilesOfReleases(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{"f3e7481d", "6ead4b46"} {
+	for _, commit := range []string{"f3e7481d", "6ead4b46", "207a44ba"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			released := filepath.Join(t.TempDir(), "headroom")

@@ -29,7 +29,7 @@ const (
 // lengthenLeases is for a seed that keeps to these faults.
 func (t *trial) lengthenLeases(net *topology.Topology) {
 	net.Lease, net.MaxTTL = t.millis(4000, 6000, 10_000), t.millis(3000, 5000, 10_000)
-	if !t.uses(mixedReleases) && t.chance(0.6) {
+	if t.beginsGrown() && t.chance(0.6) {
 		net.TrustRTC = plan.TrustAlways
 	}
 }

@@ -125,6 +125,9 @@ func newAdvisedTrial(seed uint64, trace io.Writer, advice *rand.Rand) *trial {
 		t.focus = couples
 	}
 	t.features = t.drawFeatures()
+	if t.upgrade.from = newerRelease; t.uses(mixedReleases) {
+		t.upgrade.from = olderRelease(seed)
+	}
 	if t.drawsOutages(seed) {
 		t.features |= outages
 	}
@@ -136,16 +139,12 @@ func newAdvisedTrial(seed uint64, trace io.Writer, advice *rand.Rand) *trial {
 		t.features |= shortTTL
 	}
 	t.trusting = pick(t.rand, 0, 0, 0.5, 1, 1)
-	version := plan.SupportedFeatures
-	if t.uses(mixedReleases) {
-		version = olderRelease
-	}
-	t.Cluster = rig.NewAt(version, t.drawTopology(version), world.Config{
+	t.Cluster = rig.NewAt(t.upgrade.from, t.drawTopology(t.upgrade.from), world.Config{
 		Seed:       seed,
 		Sync:       world.Span{Min: 200 * time.Microsecond, Max: t.millis(1, 1, 5, 40)},
 		BackupSync: world.Span{Min: time.Millisecond, Max: t.millis(50, 1000)},
 		Gather:     world.Span{Max: t.millis(0, 0, 1, 4)},
-		Journal:    seed%5 < 3 && !t.uses(mixedReleases), // The rest stand for disks that have no room for one.
+		Journal:    seed%5 < 3 && t.beginsGrown(), // The rest stand for disks that have no room for one.
 		Noted:      func(*world.Machine) { t.noted = true },
 		Received:   t.received,
 		Trace:      trace,

@@ -15,7 +15,7 @@ import (
 
 // drawsOutages gives one seed in seven an inventory. That replaces all links and paths, so it is rarer than the other features.
 func (t *trial) drawsOutages(seed uint64) bool {
-	return seed%7 == 5 && !t.longTerms() && !t.uses(mixedReleases)
+	return seed%7 == 5 && !t.longTerms() && t.beginsGrown()
 }
 
 const outageOrdered = "outage ordered"

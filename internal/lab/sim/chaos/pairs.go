@@ -76,7 +76,7 @@ func (t *trial) startPairPlots() {
 			t.inflict(pick(t.rand, mix...))
 		}
 	})
-	if t.uses(mixedReleases) { // It is refused until the upgrade is finished.
+	if !t.beginsGrown() { // It is refused until the upgrade is finished.
 		t.every(time.Second, &t.calm, func() {
 			if !t.isPaired(t.hot) {
 				t.applyEdit(t.toggleStandby)

@@ -18,7 +18,7 @@ const maxMachines = 14
 func (t *trial) drawTopology(features plan.Features) *topology.Topology {
 	r := t.rand
 	net := &topology.Topology{MaxTTL: t.drawTerm(), Lease: t.drawTerm(), Wait: t.millis(0, 0, 0, 20, 200), Classes: t.drawClasses()}
-	if !t.uses(mixedReleases) && t.chance(0.3) {
+	if t.beginsGrown() && t.chance(0.3) {
 		net.TrustRTC = plan.TrustAlways
 	}
 	for range pick(r, 1, 2, 2, 3, 4) {
@@ -55,14 +55,14 @@ func (t *trial) drawTopology(features plan.Features) *topology.Topology {
 			t.addRegionalLink(net, last)
 		}
 	}
-	if t.uses(tenants) && !t.uses(mixedReleases) {
+	if t.uses(tenants) && t.beginsGrown() {
 		t.drawTenants(net)
 	}
 	t.drawAdvice(net, features)
 	if t.uses(outages) {
 		net = t.drawInventory(net)
 	}
-	if t.pairs && !t.uses(mixedReleases) {
+	if t.pairs && t.beginsGrown() {
 		t.drawStandbys(net)
 	}
 	return net

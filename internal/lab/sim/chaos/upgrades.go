@@ -13,16 +13,25 @@ import (
 
 // Some seeds are in the middle of an upgrade. Their nodes move between two releases, either way, until an operator
 // finishes it.
-const (
-	olderRelease = plan.SupportedFeatures - 1
-	newerRelease = plan.SupportedFeatures
-)
+const newerRelease = plan.SupportedFeatures
+
+// olderRelease is the version that such a seed begins at. It is the last release's twice as often as the lowest that runs.
+func olderRelease(seed uint64) plan.Features {
+	if seed%11 < 4 {
+		return plan.BaseFeatures
+	}
+	return newerRelease - 1
+}
 
 // upgrade is how far that has got.
 type upgrade struct {
+	from      plan.Features                 // The cluster is founded at this version.
 	installed map[unit.NodeID]plan.Features // The node's next process is of this release.
 	finishing bool                          // An operator has proposed the newer version, so no node goes back.
 }
+
+// beginsGrown reports whether the first plan may have what plan.GrowthFeatures adds.
+func (t *trial) beginsGrown() bool { return t.upgrade.from >= plan.GrowthFeatures }
 
 // release implements rig.Cluster.Release.
 func (t *trial) release(id unit.NodeID) plan.Features {

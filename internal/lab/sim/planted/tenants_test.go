@@ -35,10 +35,16 @@ var tenantBugs = []bug{
 // Chaos sees what nodes send each other before an upgrade is finished. This also sees all that they encode for their disks and
 // boot marks: no seed finishes its upgrade, and the encoders panic at whatever the older release could not read.
 func TestNothingNewIsEncodedUntilTheUpgradeIsFinished(t *testing.T) {
-	const older, lastFlag, lastNote = plan.SupportedFeatures - 1, "flagHeld", "NoteOverflow"
+	t.Run("from the lowest version", func(t *testing.T) { encodesOnly(t, plan.BaseFeatures, "flagHeld", "NoteOverflow") })
+	t.Run("from the last release", func(t *testing.T) { encodesOnly(t, plan.GrowthFeatures, "flagSequence", "NoteErased") })
+}
+
+func encodesOnly(t *testing.T, older plan.Features, lastFlag, lastNote string) {
+	t.Parallel()
 	altered := sources{}
 	for _, guard := range []struct{ file, after, add string }{
 		{"../lab/sim/chaos/chaos.go", "t.features = t.drawFeatures()", " | mixedReleases"},
+		{"../lab/sim/chaos/upgrades.go", "func olderRelease(seed uint64) plan.Features {", fmt.Sprintf("return %d;", older)},
 		{"../lab/sim/chaos/upgrades.go", "case t.Plan().Features == newerRelease", ", len(behind) == 0"},
 		{"codec/codec.go", "func Append(b []byte, v any) []byte {", fmt.Sprintf(`if Since(v) > %d { panic(fmt.Sprintf("too new: %%#v", v)) };`, older)},
 		{"book/record.go", "flags := e.flags()", `; if flags >= 2*` + lastFlag + ` { panic("too new a flag") }`},
