@@ -9,7 +9,7 @@ import (
 )
 
 // This file keeps home's list of the nodes that may hold a copy, so that a start knows whom to wait for.
-// The edge stops shipping before it tells home, and begins only after home has answered.
+// The edge stops counting on a backup before it tells home, and begins only after home has answered.
 
 const (
 	stopAfter = 10 * time.Second // A backup that has been silent for so long is stopped.
@@ -43,7 +43,13 @@ func (r *roll) lists(node unit.NodeID) bool {
 	return slices.ContainsFunc(r.Wanted.Backups, func(l wire.Listing) bool { return l.Node == node })
 }
 
-// notStopped names the backups that a list lets the edge ship to.
+// homeLists reports whether every start will ask a node. One that has been fed or given up before has stayed on home's list.
+func (r *roll) homeLists(node unit.NodeID) bool {
+	hasStopped := func(l wire.Listing) bool { return l.Node == node && (l.At != unit.Mark{} || l.GivenUp.By != 0) }
+	return slices.Contains(r.Cleared, node) || slices.ContainsFunc(r.Wanted.Backups, hasStopped)
+}
+
+// notStopped names the backups that a list lets the edge count on.
 func notStopped(list []wire.Listing) (nodes []unit.NodeID) {
 	for _, l := range list {
 		if !l.Stopped {
@@ -98,7 +104,7 @@ func (s *Shipper) reviewList(now unit.Mono) {
 			s.env.Note("a backup is silent, and is sent nothing until it answers", "backup", l.Node)
 			s.stop(t)
 		case l.Stopped && t.heard:
-			s.roll.set(wire.Listing{Node: l.Node})
+			s.roll.set(wire.Listing{Node: l.Node, At: l.At})
 		}
 	}
 	for _, t := range s.targets {
@@ -114,7 +120,11 @@ func (s *Shipper) relieved(now unit.Mono) bool {
 }
 
 func (s *Shipper) stop(t *target) {
-	s.roll.set(wire.Listing{Node: t.node, Stopped: true, At: s.head})
+	stopped := wire.Listing{Node: t.node, Stopped: true}
+	if s.roll.homeLists(t.node) { // Any other has been sent nothing.
+		stopped.At = s.head
+	}
+	s.roll.set(stopped)
 	t.heard, t.next = false, 0
 	s.SetPlan(s.plan)
 }

@@ -40,21 +40,21 @@ func TestAStoppedBackupIsWaitedForOnlyIfItMayHaveMore(t *testing.T) {
 	w.expectAwaited(second)
 }
 
-func TestAStoppedBackupGetsNothingUntilHomeHasClearedIt(t *testing.T) {
+func TestAStoppedBackupIsFedButNotCountedOnUntilHomeHasClearedIt(t *testing.T) {
 	w := stopped(t)
-	had := w.hosts[second].has()
+	countsOnIt := func() bool { return w.shipper.holds(w.shipper.target(second), 0) }
 	w.dark[second], w.dark[home] = false, true
 	for range 2 {
 		w.run(time.Second)
 		w.restate(2)
-		if w.run(time.Second); w.hosts[second].has() != had || w.hosts[first].has() != w.end {
-			t.Fatalf("the copies end at %+v and %+v", w.hosts[first].has(), w.hosts[second].has())
+		if w.run(2 * time.Second); w.hosts[second].has() != w.end || w.hosts[first].has() != w.end || countsOnIt() {
+			t.Fatalf("the copies end at %+v and %+v, and the second counts = %v", w.hosts[first].has(), w.hosts[second].has(), countsOnIt())
 		}
 		w.resume()
 	}
 	w.dark[home] = false
 	w.restate(2)
-	if w.run(2 * time.Second); w.hosts[second].durable() != w.end {
+	if w.run(2 * time.Second); w.hosts[second].durable() != w.end || !countsOnIt() {
 		t.Error("the backup has not caught up")
 	}
 }
@@ -210,8 +210,14 @@ func (w *world) loseDisk() {
 			}
 			continue
 		}
-		if c.End.Compare(w.bestCopy()) < 0 {
-			w.t.Fatalf("the start took %+v, and a backup has %+v; home lists %+v", c.End, w.bestCopy(), w.listed())
+		for node := first; node <= third; node++ {
+			has := w.hosts[node].durable()
+			if l, _ := w.listing(node); l.Stopped && w.search.source(node).said == nil && has.Compare(l.At) > 0 { // It was fed while home was away.
+				has = l.At
+			}
+			if c.End.Compare(has) < 0 {
+				w.t.Fatalf("the start took %+v, and node %d has %+v; home lists %+v", c.End, node, has, w.listed())
+			}
 		}
 		w.begin(c.End)
 		w.append(disk.Frame{Base: true})

@@ -75,7 +75,7 @@ func beginTagging(head unit.Mark, l wire.BackupList) tagging {
 func (s *Shipper) Secure(r *rand.Rand, since unit.Time) {
 	key := s.roll.Wanted.Key
 	switch t := &s.tagging; {
-	case !s.begun, s.finished:
+	case !s.begun, s.alone, s.finished:
 	case t.stage == untagged:
 		t.secret, t.stage = proof.Draw(r), awaitsBase
 	case t.stage == unshipped:
@@ -232,7 +232,7 @@ func (a *audit) stalled(now unit.Mono) bool { return a.key != nil && now.Sub(a.c
 // dropForgery does without a backup whose copy the edge never wrote.
 func (s *Search) dropForgery() {
 	if s.fetch.audit.forged {
-		s.env.Note("a backup's copy is forged, and is done without; revoke that node's key", "backup", s.fetch.From)
+		s.env.Note("a backup's copy fails the edge's check, and is done without; if that node's disk was not put back to an earlier copy, the copy is forged, so revoke its key", "backup", s.fetch.From)
 		s.GiveUp(s.fetch.From)
 		s.fetch = nil
 	}

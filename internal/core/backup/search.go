@@ -6,10 +6,14 @@ import (
 
 	"headroom/internal/core/disk"
 	"headroom/internal/core/env"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
+
+// stoppedWait is how long a break waits for a backup that home lists as stopped. It is asked four times meanwhile.
+const stoppedWait = 700 * time.Millisecond
 
 // Search is what one start asks of the backups that home lists. It seals them all, and on request fetches the best whole copy.
 type Search struct {
@@ -22,13 +26,11 @@ type Search struct {
 	probe   time.Duration
 	now     unit.Mono // It is the time of the last Flush or Receive.
 
-	// OwnWentOn says that the disk's own log has answered calls past the end that Choose is given. What a stalled stop
-	// has shipped without the disk was never answered, so a copy must then outrank that end by what the disk had synced.
-	OwnWentOn bool
-
-	choosing bool
-	best     unit.Mark // The highest whole log that is known ends here, the disk's own included.
-	fetch    *fetcher  // It gets that log, unless that is the disk's own.
+	waitUntil unit.Mono
+	forks     map[unit.RunID]unit.Mark // See Learn.
+	choosing  bool
+	best      unit.Mark // The highest whole log that is known ends here, the disk's own included.
+	fetch     *fetcher  // It gets that log, unless that is the disk's own.
 }
 
 // source is one listed backup.
@@ -49,8 +51,8 @@ type Copy struct {
 }
 
 // NewSearch begins the search of the run that a register has just numbered.
-func NewSearch(e env.Env, p *plan.Plan, r *wire.Register) *Search {
-	s := &Search{env: e, plan: p, run: r.Newest.Number, key: r.Key, probe: firstProbe}
+func NewSearch(now unit.Mono, e env.Env, p *plan.Plan, r *wire.Register) *Search {
+	s := &Search{env: e, plan: p, waitUntil: now.Add(stoppedWait), run: r.Newest.Number, key: r.Key, probe: firstProbe, forks: map[unit.RunID]unit.Mark{}}
 	for _, l := range r.Backups {
 		s.sources = append(s.sources, &source{Listing: l})
 	}
@@ -97,10 +99,14 @@ func (s *Search) Flush(now unit.Mono) unit.Mono {
 			}
 		}
 	}
-	if s.fetch == nil {
-		return s.sealAt
+	wake := s.sealAt
+	if now < s.waitUntil {
+		wake = min(wake, s.waitUntil)
 	}
-	return min(s.sealAt, s.fetch.flush(now, s.env))
+	if s.fetch == nil {
+		return wake
+	}
+	return min(wake, s.fetch.flush(now, s.env))
 }
 
 // Witnesses returns how far the backups have said that the log got, and whether all have that are not stopped.
@@ -121,14 +127,23 @@ func (s *Search) Witnesses() (heard []unit.Mark, all bool) {
 	return heard, all
 }
 
+// complete reports whether no backup is left to wait for. A stopped one gets a little time, since it may have returned while home was away.
+func (s *Search) complete() bool {
+	unheard := func(b *source) bool { return b.said == nil && s.counts(b) }
+	return len(s.Awaited()) == 0 && (s.now >= s.waitUntil || !slices.ContainsFunc(s.sources, unheard))
+}
+
 // Choose returns the whole log that ranks highest so far, once that has come. It is done when no backup that may have a higher one is left to wait for.
-// It is given the end of the disk's own log, or the zero mark if that is not whole. A Flush must follow until it is done.
-func (s *Search) Choose(own unit.Mark) (c Copy, done bool) {
+// It is given the lineage of the disk's own log, which is empty if that is not whole. A Flush must follow until it is done.
+func (s *Search) Choose(runs lineage.Lineage) (c Copy, done bool) {
+	s.Learn(runs)
+	own := runs.Head()
+	best := tip{own, own}
 	s.choosing, s.best = true, own
 	consider := func(among func(*source) bool) {
 		for _, b := range s.sources {
-			if b.said != nil && s.counts(b) && among(b) && b.said.Whole.Compare(s.best) > 0 && (!s.OwnWentOn || b.said.Heard.Compare(own) > 0) {
-				s.best = b.said.Whole
+			if b.said != nil && s.counts(b) && among(b) && s.outranks(b.tip(), best) && (runs.Alone() == 0 || runs.Lacks(b.said.Heard)) {
+				best, s.best = b.tip(), b.said.Whole
 			}
 		}
 	}
@@ -137,13 +152,13 @@ func (s *Search) Choose(own unit.Mark) (c Copy, done bool) {
 	consider(func(b *source) bool { return b.GivenUp.From.Compare(sound) > 0 })
 	if s.best == own {
 		s.fetch = nil
-		return Copy{End: own}, len(s.Awaited()) == 0
+		return Copy{End: own}, s.complete()
 	}
 	s.aim()
 	if s.fetch == nil || !s.fetch.done || s.lastResort() {
 		return Copy{}, false
 	}
-	return s.fetch.Copy, len(s.Awaited()) == 0
+	return s.fetch.Copy, s.complete()
 }
 
 // hasLostTail reports whether a copy has records that were called lost. It is taken only if no other has all that was kept then.
@@ -173,7 +188,7 @@ func (s *Search) aim() {
 func (s *Search) Awaited() (nodes []unit.NodeID) {
 	for _, b := range s.sources {
 		unknown := b.said == nil || b.said.Unsynced && s.now.Sub(b.saidAt) > unsyncedFor
-		mayHaveMore := unknown && (!b.Stopped || b.At.Compare(s.best) > 0)
+		mayHaveMore := unknown && (!b.Stopped || b.At.Compare(s.numbered(s.best)) > 0)
 		if s.choosing && s.counts(b) && (mayHaveMore || s.withholds(b)) {
 			nodes = append(nodes, b.Node)
 		}
@@ -208,7 +223,8 @@ func (s *Search) List() List {
 	var backups []wire.Listing
 	for _, b := range s.sources {
 		l := b.Listing
-		if b.givenUp && s.choosing {
+		unheard := b.said == nil && l.At.Number >= l.GivenUp.By // An earlier word stands until the backup has been fed again.
+		if (b.givenUp || unheard) && s.choosing {
 			l.GivenUp = wire.GivenUp{By: s.run, From: s.best}
 		}
 		backups = append(backups, l)

@@ -7,6 +7,7 @@ import (
 
 	"headroom/internal/core/env"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -34,10 +35,12 @@ type Shipper struct {
 	events Events
 
 	begun   bool
-	head    unit.Mark // No backup has been sent anything past this.
+	alone   bool           // Home has not checked the run in, so the list stays as it is.
+	taken   unit.RunNumber // Its start has sealed the backups with this number, which its marks may not bear yet.
+	head    unit.Mark      // No backup has been sent anything past this.
 	roll    roll
 	tagging tagging
-	targets []*target // These are the plan's backups, and then the outgoing ones. Each is asked where its copy ends, but only a cleared one is sent frames.
+	targets []*target // These are the plan's backups, and then the outgoing ones. Only the copy of a cleared one is counted on.
 
 	tail    []wire.Part // These are the log's last frames, with no gap.
 	offsets []int       // Each frame of the tail had this many bytes appended before it.
@@ -102,13 +105,30 @@ func NewShipper(e env.Env, self unit.NodeID, p *plan.Plan, events Events, home f
 
 // Begin starts the streams of a run that home has checked in, from the log's synced end and the last List that the run has logged.
 func (s *Shipper) Begin(head unit.Mark, l List) {
-	s.begun, s.head, s.roll, s.targets = true, head, roll{List: l}, nil
+	s.begun, s.alone, s.head, s.roll, s.targets = true, false, head, roll{List: l}, nil
 	s.tagging = beginTagging(head, l.Wanted)
 	if n := len(s.tail); n > 0 && s.tail[n-1].End.Compare(head) > 0 {
 		s.head = s.tail[n-1].End
 	}
 	s.SetPlan(s.plan)
 }
+
+// BeginAlone is Begin for a run that answers before its home has checked it in. Begin follows once that has.
+// It does nothing without the secret of the log's key, since the next start would call the copies forged.
+func (s *Shipper) BeginAlone(head unit.Mark, l List) {
+	if secret, private := l.PrivateSecret(); !s.begun && (!private || secret != proof.Secret{}) {
+		s.Begin(head, l)
+		s.alone = true
+	}
+}
+
+// Begun reports whether the streams have.
+func (s *Shipper) Begun() bool { return s.begun }
+
+// TakeNumber lets a run that has gone on alone ship past its own start's seal.
+func (s *Shipper) TakeNumber(n unit.RunNumber) { s.taken = n }
+
+func (s *Shipper) number() unit.RunNumber { return max(s.head.Number, s.taken) }
 
 // SetPlan changes the backups, and leaves every stream as it is. Only reviewList ends one.
 func (s *Shipper) SetPlan(p *plan.Plan) {
@@ -156,7 +176,7 @@ func (s *Shipper) hearReceipt(now unit.Mono, from unit.NodeID, r *wire.Receipt) 
 	if t != nil && r.Leaving {
 		t.askAt, t.calledUntil = now, now.Add(absentAfter)
 	}
-	if t == nil || r.Attempt != (wire.Attempt{Run: s.head.Run, N: t.attempt}) || r.Seal > s.head.Number {
+	if t == nil || r.Attempt != (wire.Attempt{Run: s.head.Run, N: t.attempt}) || r.Seal > s.number() {
 		return
 	}
 	if !t.stale && t.heard && r.Has.Compare(t.has) < 0 { // It may only have been overtaken, and the tail has dropped what would follow it.
@@ -236,8 +256,11 @@ func (s *Shipper) Unanswered(now unit.Mono) (count int) {
 }
 
 // feeds reports whether a backup may be sent frames.
-func (s *Shipper) feeds(t *target) bool {
-	return t.heard && slices.Contains(s.roll.Cleared, t.node) && s.mayRisk(t)
+func (s *Shipper) feeds(t *target) bool { return t.heard && s.roll.homeLists(t.node) && s.mayRisk(t) }
+
+// countsOn reports whether every break will also wait for that backup.
+func (s *Shipper) countsOn(t *target) bool {
+	return slices.Contains(s.roll.Cleared, t.node) && s.feeds(t)
 }
 
 func (t *target) absent(now unit.Mono) bool { return now.Sub(t.askedAt) > absentAfter }
@@ -263,7 +286,7 @@ func (s *Shipper) Finish() { s.finished = true }
 
 // holds reports whether a backup has said that it has synced a whole copy of this incarnation's log, up to a position at least.
 func (s *Shipper) holds(t *target, pos unit.Position) bool {
-	return t.synced.whole && s.feeds(t) && !t.stale && t.synced.end.Incarnation == s.head.Incarnation && t.synced.end.Pos >= pos
+	return t.synced.whole && s.countsOn(t) && !t.stale && t.synced.end.Incarnation == s.head.Incarnation && t.synced.end.Pos >= pos
 }
 
 // Complete reports whether every backup has synced a whole copy. After Finish, each must have the last frame too.
@@ -298,7 +321,7 @@ func (t *target) saving() bool { return t.heardAt.Sub(t.savingSince) <= absentAf
 func (s *Shipper) Flush(now unit.Mono) unit.Mono {
 	s.now = now
 	wake := unit.Never
-	if s.begun && !s.finished {
+	if s.begun && !s.alone && !s.finished {
 		s.reviewList(now)
 		wake = s.tellHome(now)
 	}
@@ -372,7 +395,7 @@ func (s *Shipper) bestBase() (base unit.Position, trimmed bool) {
 func (s *Shipper) send(now unit.Mono, t *target, parts []wire.Part, confirm bool) {
 	s.env.Send(t.node, &wire.Ship{
 		Attempt: wire.Attempt{Run: s.head.Run, N: t.attempt}, Prev: t.sent, Parts: parts, SentAt: now, Gap: t.gap, Confirm: confirm, Sync: s.finished,
-		Number: s.head.Number, Fed: t.heard && !s.finished && !s.stalled, Called: now < t.calledUntil, Overwrite: t.unreadable != nil,
+		Number: s.number(), Fed: t.heard && !s.finished && !s.stalled, Called: now < t.calledUntil, Overwrite: t.unreadable != nil,
 	})
 	for _, p := range parts {
 		t.sent, t.gap, t.partial = p.End, false, t.partial && !p.Frame.Trim

@@ -11,6 +11,7 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/env"
 	"headroom/internal/core/ledger"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -131,7 +132,7 @@ func (w *world) setPlan(p *plan.Plan) {
 func (w *world) takeNumber() {
 	seen := w.books.Newest(owner)
 	w.books.Apply(ledger.Op{TakeNumber: &ledger.Numbering{Node: owner, Run: seen.ID + 1, Seen: seen.Number}})
-	w.shipper, w.search = nil, NewSearch(w.hosts[owner], w.plan, &wire.Register{Newest: w.books.Newest(owner), Backups: w.listed()})
+	w.shipper, w.search = nil, NewSearch(w.now, w.hosts[owner], w.plan, &wire.Register{Newest: w.books.Newest(owner), Backups: w.listed()})
 }
 
 func (w *world) listed() []wire.Listing { return w.books.Register(owner).List.Backups }
@@ -226,7 +227,7 @@ func (w *world) deliver(f flight) {
 func (w *world) choose(own unit.Mark, patience time.Duration) (c Copy, done bool) {
 	w.t.Helper()
 	for until := w.now.Add(patience); !done && w.now < until; w.step() {
-		c, done = w.search.Choose(own)
+		c, done = w.search.Choose(lineage.Lineage{own})
 	}
 	if len(c.Frames) > 0 && (!c.Frames[0].Base || !slices.ContainsFunc(c.Frames, func(f disk.Frame) bool { return f.Trim })) {
 		w.t.Fatalf("the copy that ends at %+v is not whole", c.End)

@@ -10,7 +10,7 @@ import (
 	"headroom/internal/core/wire"
 )
 
-// This file drives a start beside the run that has gone on without it. That run hears nothing and tells nobody of itself,
+// This file drives a start beside the run that has gone on without it. That run deals only with its backups,
 // until it has its number and its verdict. It then checks in as any other does, and has answered all along.
 
 // start returns the one that is under way, or nil.
@@ -18,7 +18,9 @@ func (r *Runner) start() *start.Machine { return cmp.Or(r.starting, r.judging) }
 
 func (r *Runner) hearAlone(from unit.NodeID, m wire.Message) {
 	r.judging.Receive(from, m)
-	r.heedVerdict()
+	if r.heedVerdict(); r.edge != nil { // The start has found nothing in it against the log.
+		r.edge.frames.Shipper.Receive(r.clock.Mono(), from, m)
+	}
 }
 
 // judgeAlone returns when to call it again.
@@ -31,6 +33,9 @@ func (r *Runner) judgeAlone() unit.Mono {
 }
 
 func (r *Runner) heedVerdict() {
+	if register := r.judging.Register(); register != nil {
+		r.edge.frames.Shipper.TakeNumber(register.Newest.Number)
+	}
 	failed, contradicted := r.judging.Failed()
 	switch standings, passed := r.judging.Passed(); {
 	case r.judging.Superseded():
@@ -57,13 +62,16 @@ func (e *Edge) takeNumber(standings []start.Standing) {
 
 // goOnAlone lets a run answer that its home has not checked in, if its start allows that, and returns when to look again.
 func (e *Edge) goOnAlone(now unit.Mono) unit.Mono {
-	if e.isRegistered() || e.alone {
+	if e.isRegistered() {
 		return unit.Never
 	}
-	if e.alone = now >= e.aloneAt; e.alone {
-		return unit.Never
+	if e.alone = now >= e.aloneAt; !e.alone {
+		return e.aloneAt
 	}
-	return e.aloneAt
+	if e.log.Synced() >= e.startRecord {
+		e.frames.ShipAlone()
+	}
+	return unit.Never
 }
 
 // mayAnswerAlone reports whether the run need not wait for its check-in. A plan that withdraws the disk's trust ends that.

@@ -106,7 +106,7 @@ func (l *Frames) Closed(offering bool) bool {
 		return false
 	case l.Log.Busy():
 		return l.logStalled() && l.shipped >= l.mayBypass(l.Clock.Mono()) && l.Shipper.Complete()
-	case !l.shipping:
+	case !l.Shipper.Begun():
 		return true
 	case l.Log.Mirrored(): // The standby's run will feed the backups.
 		return l.closeShipped() || l.Clock.Mono().Sub(l.closing.sealedAt) >= closePatience

@@ -17,7 +17,7 @@ func (l *Frames) Saved(frames int) {
 
 // PassOn gives the backups the frames that have come to count as synced. It belongs in the step that has released their answers.
 func (l *Frames) PassOn() {
-	l.leads = l.leads || l.shipping && !l.muted()
+	l.leads = l.leads || l.checkedIn && !l.muted()
 	frames := 0
 	for frames < len(l.inFlight) && l.inFlight[frames].End.Pos <= l.Log.Synced() {
 		frames++

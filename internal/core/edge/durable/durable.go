@@ -59,7 +59,7 @@ type Frames struct {
 	compaction   compaction
 	space        disk.Space
 	Shipper      *backup.Shipper
-	shipping     bool
+	checkedIn    bool // It has a home, and that has checked the run in.
 	leads        bool // The other machine cannot have gone on without the log that this process found.
 	closing      closing
 }
@@ -102,10 +102,13 @@ func (l *Frames) End() unit.Mark { return l.synced }
 
 // BeginShipping is for a run that home has checked in.
 func (l *Frames) BeginShipping() {
-	if _, l.shipping = l.Plan.Home(l.Self); l.shipping {
+	if _, l.checkedIn = l.Plan.Home(l.Self); l.checkedIn {
 		l.Shipper.Begin(l.synced, l.Records.State.Backups)
 	}
 }
+
+// ShipAlone is for a run that answers without that.
+func (l *Frames) ShipAlone() { l.Shipper.BeginAlone(l.synced, l.Records.State.Backups) }
 
 // SetPlan adopts a plan.
 func (l *Frames) SetPlan(p *plan.Plan) {

@@ -8,8 +8,8 @@ import (
 )
 
 // A trusted disk in its place need not wait for its home. Once the witnesses have had their time, the edge goes on alone,
-// in a run that has no number of its own, and the start goes on beside it. That run tells no other node of itself,
-// so nothing ranks by what it writes. verify/model/alone.pml and ranks.pml check the rules, and journal/going-on-alone.md has the reasons.
+// in a run that has no number of its own, and the start goes on beside it. That run tells only its backups of itself,
+// and its log ranks by its last numbered run. verify/model/alone.pml and ranks.pml check the rules, and journal/going-on-alone.md has the reasons.
 
 // keepsAccounts reports whether a run may spend the quota that the disk's log holds, before stewards have checked it in.
 // A log that a stopping start has declared complete may have gone on elsewhere, as a closed one may.
@@ -27,7 +27,7 @@ func (m *Machine) aloneAt() unit.Mono {
 	switch {
 	case m.alone || m.c.Disk.Overruled || m.phase > judging || m.home == nil || runs.Head().Number == 0 || runs.Alone() >= lineage.MostAlone || !m.keepsAccounts():
 		return unit.Never
-	case m.contradict(runs), m.AwaitsPartner(): // The edge's other machine may have gone on.
+	case m.contradict(runs), m.doubted, m.AwaitsPartner(): // The edge's other machine may have gone on.
 		return unit.Never
 	case runs.Alone() > 0 && m.c.Disk.unchanged() && m.register == nil:
 		return 0
@@ -45,6 +45,13 @@ func (m *Machine) goAlone() {
 	head.Run = m.run.ID
 	m.dateTaking(log, m.c.Own.Watermark)
 	log.Lineage, log.BeganAt, log.Weighed = log.Lineage.Begin(head), 0, m.c.Disk.Finding
+}
+
+// noteAlone takes a log whose last runs may have had no verdict.
+func (m *Machine) noteAlone(log *record.State) {
+	if log.Lineage.Alone() > 0 && (m.aloneFrom == 0 || log.TakenAt < m.aloneFrom) {
+		m.aloneFrom = log.TakenAt
+	}
 }
 
 // Alone reports whether the Outcome is a run without a number, beside which the start must be driven on.

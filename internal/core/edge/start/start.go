@@ -111,7 +111,7 @@ type Machine struct {
 	witnesses
 	wentBack  bool      // A witness has heard past the disk.
 	alone     bool      // The edge has gone on without a verdict.
-	aloneFrom unit.Time // If the disk's last runs went on alone, they took its log as it was then.
+	aloneFrom unit.Time // If the last runs of the disk's log or of the chosen one went on alone, they took it as it was then.
 	chosen    backup.Copy
 	job       work.Job // It saves the chosen log.
 	out       Outcome
@@ -131,12 +131,10 @@ func New(c Config) *Machine {
 	m.SetPlan(c.Plan)
 	m.out.AloneAt = m.waitUntil
 	m.asksEarly, m.early = m.keepsAccounts(), map[unit.NodeID]unit.Mark{}
-	if own.Lineage.Alone() > 0 {
-		m.aloneFrom = own.TakenAt
-	}
+	m.noteAlone(own)
+	own.Backups = own.Backups.WithPrivateSecret(c.Disk.Secret)
 	awaitsNumber := m.home != nil && m.out.From.Number == 0
 	if c.Disk.resumes(own) && !awaitsNumber {
-		own.Backups = own.Backups.WithPrivateSecret(c.Disk.Secret)
 		m.phase, m.out.Verdict = done, Verdict{view.Resumed, "the process was restarted within one boot of the machine"}
 		m.noteVerdict()
 	}
@@ -204,6 +202,9 @@ func (m *Machine) Receive(from unit.NodeID, message wire.Message) {
 			m.c.WentBack(Contradicted)
 			m.refute(Contradicted)
 		}
+	}
+	if m.alone && m.doubted && m.phase < saving {
+		m.phase = overruled
 	}
 }
 
@@ -323,9 +324,7 @@ func (m *Machine) crossExamine(v Verdict, log *record.State) Verdict {
 func (m *Machine) choose() phase {
 	best, final := backup.Copy{}, true
 	if m.search != nil {
-		own := m.c.Own.State.Lineage
-		m.search.OwnWentOn = own.Alone() > 0
-		best, final = m.search.Choose(own.Numbered())
+		best, final = m.search.Choose(m.c.Own.State.Lineage)
 	}
 	switch {
 	case best.Frames == nil:
@@ -355,6 +354,8 @@ func (m *Machine) read() phase {
 		m.env.Note("a backup's copy lacks its beginning or its end, and is done without", "backup", m.name(m.chosen.From))
 		m.search.GiveUp(m.chosen.From)
 		m.chosen = backup.Copy{}
+	default:
+		m.search.Learn(m.out.Log.State.Lineage)
 	}
 	return choosing
 }
@@ -363,7 +364,7 @@ func (m *Machine) read() phase {
 func (m *Machine) weigh(final bool) phase {
 	log, own := m.out.Log.State, m.c.Own.State
 	inherited := m.crossExamine(Verdict{view.ClosedLog, "a backup holds the log of a run that stopped cleanly"}, log)
-	inherits := log != own && log.Closed && !m.c.Disk.refutation().ForcesBreak() && inherited.Kind != view.Broke
+	inherits := log != own && log.Closed && !m.c.Disk.refutation().ForcesBreak() && inherited.Kind != view.Broke && (log.Lineage.Alone() == 0 || m.trusted())
 	if final = final && m.now >= m.breakAt(); inherits {
 		final = m.heardEnough()
 	}
@@ -380,7 +381,7 @@ func (m *Machine) weigh(final bool) phase {
 func (m *Machine) conclude(isOwn bool) phase {
 	log, own, reaches := m.out.Log.State, m.c.Own.State, m.out.Log.Watermark
 	m.c.Clock.NotBefore(reaches) // Whatever the log saw expire must not be live again, since its quota may have been returned.
-	if !isOwn {
+	if m.noteAlone(log); !isOwn {
 		log.Sightings = clock.Elsewhere(log.Sightings)
 		m.c.Clock.TakeLog(m.out.Log.TimeAccount(), false)
 	}

@@ -11,6 +11,7 @@ import (
 	"headroom/internal/core/env"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -68,6 +69,7 @@ type witnesses struct {
 	asksEarly bool
 	early     map[unit.NodeID]unit.Mark
 	earlyAt   unit.Mono
+	doubted   bool // One has spoken against the log, and only home could check its word.
 
 	// These come with the run's number.
 	register  *wire.Register
@@ -132,18 +134,42 @@ func (w *witnesses) hear(now unit.Mono, from unit.NodeID, message wire.Message, 
 	case *wire.Register:
 		w.holders = &m.Holders
 		w.hearRegister(now, from, m, run)
+	case *wire.Receipt:
+		w.hearEarly(from, m.Heard, m.Proof)
 	default:
 		if w.search != nil {
 			w.search.Receive(now, from, m)
 		} else if said, ok := m.(*wire.Sealed); ok && slices.Contains(w.unheardBackups(), from) {
-			w.early[from] = said.Heard
+			w.hearEarly(from, said.Heard, said.Proof)
 		}
 	}
 }
 
-// unheardBackups lists those that are to be asked early. Where backups must prove their word, only home has the key for that.
+// hearEarly takes a backup's word to a start that may go on alone. Where backups must prove their word and the disk
+// lacks the key, it can only make the edge wait for home.
+func (w *witnesses) hearEarly(from unit.NodeID, heard unit.Mark, tag proof.Tag) {
+	if !w.asksEarly {
+		return
+	}
+	switch key := w.own.Backups.Wanted.Key; {
+	case !w.plan.WantsProof():
+	case key == nil || key.Secret == proof.Secret{}:
+		if !w.doubted && w.own.Lineage.Lacks(heard) {
+			w.doubted = true
+			w.env.Note("a backup says that this disk's log is old, so the edge waits for its home", "backup", w.name(from))
+		}
+		heard = unit.Mark{}
+	case !backup.Proves(key, heard, tag):
+		heard = unit.Mark{}
+	}
+	if !w.own.Lineage.Lacks(w.early[from]) {
+		w.early[from] = heard
+	}
+}
+
+// unheardBackups lists those that are to be asked early.
 func (w *witnesses) unheardBackups() []unit.NodeID {
-	if !w.asksEarly || w.search != nil || w.plan.WantsProof() {
+	if !w.asksEarly || w.search != nil {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(w.plan.Nodes[w.self].Backups), func(n unit.NodeID) bool {
@@ -188,7 +214,7 @@ func (w *witnesses) hearRegister(now unit.Mono, from unit.NodeID, m *wire.Regist
 	switch {
 	case w.register != nil, w.home == nil, m.Group != w.home.Group:
 	case m.Newest.ID == run:
-		w.register, w.search, w.waitUntil = m, backup.NewSearch(w.env, w.plan, m), max(w.waitUntil, now.Add(leastWait))
+		w.register, w.search, w.waitUntil = m, backup.NewSearch(now, w.env, w.plan, m), max(w.waitUntil, now.Add(leastWait))
 	case m.Newest.Number > w.seen:
 		w.home.Follow(from, m.Term, m.Voters)
 		w.seen = m.Newest.Number

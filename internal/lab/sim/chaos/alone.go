@@ -22,6 +22,8 @@ const (
 	aloneWithin = 3 * time.Second
 
 	wentAlone     = "starts that went on alone"
+	lostAlone     = "disks lost while alone"
+	waitedAlone   = "old disks that had to wait"
 	admittedAlone = "edges that had to admit alone"
 	ordersRefused = "fence ends refused within a lease"
 )
@@ -58,6 +60,62 @@ func (t *trial) rebootCutOff() bool {
 		t.later(before+dark+t.between(time.Second, long), func() { t.takeDown(m, t.moment()) })
 	}
 	return true
+}
+
+// loseDiskAlone lets an edge go on alone beside some of its backups, and then takes its disk, or puts an old copy in its place.
+func (t *trial) loseDiskAlone() bool {
+	m := t.target()
+	home, has := t.Plan().Home(t.edgeOf(m))
+	if !has || !t.mayReboot(m) {
+		return false
+	}
+	dark, long := t.moment(), aloneWithin+t.between(time.Millisecond, 2*time.Second)
+	t.saw(partitioned)
+	t.later(dark+long+t.moment(), t.Cut([]unit.NodeID{m.ID}, t.voters(home)))
+	t.end(m, true)
+	t.startAfter(m, dark)
+	t.later(dark+long-t.between(time.Millisecond, time.Second), func() { t.nodes[m.ID].imageWanted = true })
+	t.later(dark+long, func() {
+		if t.Check.View(m).Stage != view.Alone || !t.mayLoseDisks(m) {
+			return
+		}
+		t.counts[lostAlone]++
+		if images := t.nodes[m.ID].images; len(images) == 0 || t.chance(0.6) || !t.copyBack(m, new(pick(t.rand, images...)), t.moment()) {
+			t.takeDown(m, t.moment())
+			t.wipeDisk(m)
+		}
+	})
+	return true
+}
+
+// putBackAlone has a trusted disk go back in place, in a cluster that is in order. The edge boots with one backup in reach, and must not answer.
+func (t *trial) putBackAlone() {
+	m, p := t.Machines[t.anyEdge()], t.Plan()
+	self := &p.Nodes[m.ID]
+	if p.LeaseOf(m.ID) == 0 || self.State != plan.Active || len(self.Paths) == 0 || len(self.Backups) == 0 || t.isMember(m.ID) || t.isPaired(m.ID) || !t.mayLoseDisks(m) {
+		return
+	}
+	im, witness := t.imageOf(m), pick(t.rand, self.Backups...)
+	later := request{Op: call.Reserve, ID: t.name("id"), Path: self.Paths[0].Name, Rate: 1, TTL: p.MaxTTL, Wait: time.Second}
+	if t.answerTo(m, later).Outcome != call.OK {
+		return
+	}
+	if saved := t.Check.View(m).Saved; !t.Await(time.Second, poll, func() bool { return t.BackedUp(m.ID, witness).Compare(saved) >= 0 }) {
+		return
+	}
+	t.Logf("FAULT %v has its disk put back in place, and reaches only n%d", m, witness)
+	t.counts[waitedAlone]++
+	heal := t.Cut([]unit.NodeID{m.ID}, t.Others(m.ID, witness))
+	m.PowerOff()
+	t.lose(m, []disk.LogID{edgeLog}, im)
+	m.Disk.RollBack(im.Image)
+	t.StartOn(m)
+	if t.Run(aloneWithin); t.Check.View(m).Stage == view.Alone {
+		t.Check.Fail(check.Lost, "%v goes on alone, although n%d has more of its log", m, witness)
+	}
+	heal()
+	t.awaitOrder()
+	t.audit(m)
 }
 
 // replaceDarkCabinet gives an edge to an empty disk, and tries to end its fence. The old machine boots cut off, before or after that.

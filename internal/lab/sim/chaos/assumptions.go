@@ -41,6 +41,7 @@ func (t *trial) maySuspend(m *world.Machine) bool {
 // caughtAfterReboot limits the logs that go back in place. On a trusted disk that makes an operator's word false,
 // and a start then catches only what a node that answers has heard past. Home always answers an edge, but
 // a replica may go on with a bare majority, and an edge that has a lease may go on alone. Any other disk may go back at will.
+// Such an edge is caught by a backup too, but only if that is sure to answer, as in putBackAlone.
 func (t *trial) caughtAfterReboot(m *world.Machine, logs []disk.LogID, edgeLogTo unit.Mark, allAnswer bool) bool {
 	return !t.Trusts(m) || (allAnswer || len(replicasIn(logs)) == 0) && (!slices.Contains(logs, edgeLog) || t.Plan().LeaseOf(m.ID) == 0 && t.homeHasHeardPast(m.ID, edgeLogTo))
 }

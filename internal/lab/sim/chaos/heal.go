@@ -71,6 +71,7 @@ func (t *trial) heal() {
 	}
 	if t.focus == cabinets {
 		t.rebootAlone()
+		t.putBackAlone()
 	}
 	if t.pairs {
 		t.takeTurns()

@@ -20,8 +20,3 @@ func replayFailure(t *testing.T, seed uint64, want check.Name) {
 func TestKnownIssueChaosFailsAnOldImageThatFollowsALostDisk(t *testing.T) {
 	replayFailure(t, 800009067, check.Revived)
 }
-
-// Chaos asks whether the present plan trusts a disk that it puts back, and not whether the image's plan does.
-func TestKnownIssueChaosRestoresASnapshotFromBeforeTrustWasWithdrawn(t *testing.T) {
-	replayFailure(t, 800025297, check.OverGranted)
-}

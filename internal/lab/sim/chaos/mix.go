@@ -68,6 +68,7 @@ var refoundingPlots = []fault{
 // cabinetPlots do so too.
 var cabinetPlots = []fault{
 	{"reboot while cut off", 4, cabinets | trusted | clocks, (*trial).rebootCutOff},
+	{"disk lost while going on alone", 3, cabinets, (*trial).loseDiskAlone},
 	{"dark cabinet replaced", 2, cabinets | clones, (*trial).replaceDarkCabinet},
 	{"dead edge freed that boots cut off", 1, cabinets, (*trial).forfeitCutOff},
 }

@@ -5,7 +5,7 @@ import "headroom/internal/lab/sim/check"
 // These are the likely wrong readings of the rules by which a start continues or breaks.
 var trapBugs = []bug{
 	{"an old disk's start record outranks every backup", check.WorseLog, byChaos,
-		"backup/search.go", "b.said.Whole.Compare(s.best) > 0", "(!BUG || own.Pos == 0) && b.said.Whole.Compare(s.best) > 0"},
+		"backup/search.go", "s.outranks(b.tip(), best)", "(!BUG || own.Pos == 0) && s.outranks(b.tip(), best)"},
 	{"a check-in names the log's end before the start record", check.Revived, "TestACheckInAloneExposesASecondStartFromOneClosedLog",
 		"edge/quota/checkin.go", "c.Mark.Pos = a.gate", "if c.Mark.Pos = a.gate; BUG { c.Mark.Pos = 0 }"},
 	{"a steward fences only the start that broke", check.UnbackedQuota, byChaos,
@@ -36,10 +36,10 @@ var trapBugs = []bug{
 		"edge/start/start.go", "!m.c.Clock.Trusted() || m.c.Unsaved()", "!BUG && !m.c.Clock.Trusted() || m.c.Unsaved()"},
 	{"home is found only through links", check.Stuck, byChaos,
 		"edge/start/witnesses.go", "if home, ok := p.Home(w.self); ok {", "if home, ok := p.Home(w.self); ok && (!BUG || slices.ContainsFunc(p.Links, func(l plan.Link) bool { return l.Steward == home && slices.Contains(l.Sharers, w.self) })) {"},
-	{"a resumed process ships by the plan", check.WorseLog, "TestAStoppedBackupGetsNothingUntilHomeHasClearedIt",
+	{"a resumed process counts on the backups of the plan", check.FalseCopy, "TestAStoppedBackupSecuresNoStopUntilHomeHasClearedIt",
 		"backup/shipper.go", "slices.Contains(s.roll.Cleared, t.node)", "(BUG || slices.Contains(s.roll.Cleared, t.node))"},
 	{"a stopped backup is never waited for", check.WorseLog, "TestABreakWaitsForAStoppedBackupThatHasTheBestCopy",
-		"backup/search.go", "b.At.Compare(s.best) > 0", "!BUG && b.At.Compare(s.best) > 0"},
+		"backup/search.go", "b.At.Compare(", "!BUG && b.At.Compare("},
 	{"a dark backup is not waited for", check.WorseLog, byChaos,
 		"backup/search.go", "mayHaveMore := ", "mayHaveMore := !BUG && "},
 	{"a new stream erases the whole copy at once", check.CopyErased, byChaos,

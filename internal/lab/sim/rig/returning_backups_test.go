@@ -31,11 +31,26 @@ func TestBackupsThatWereAwayWithHomeAreFedBeforeItReturns(t *testing.T) {
 	})
 }
 
-// Home has promised every start that it need not wait for them.
-func TestKnownIssueBackupsThatHomeKnowsAsStoppedGetNothingWhileItIsAway(t *testing.T) {
-	knownBreach(t, village, check.Lost, func(s *stage, homeLeaves bool) {
-		e := s.estrange()
-		e.promise(e.outlastsReturn(func() bool { return homeLeaves && e.away == nil }), check.Lost, "an admit goes with the disk, after both backups were back")
+func TestBackupsThatHomeKnowsAsStoppedAreFedWhileItIsAway(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		e.promise(e.outlastsReturn(func() bool { return e.away == nil }), check.Lost, "an admit goes with the disk, after both backups were back")
+	})
+}
+
+// The other backup answers first, with a copy that reaches the point at which home knows this one to have stopped.
+func TestABreakGivesAStoppedBackupTimeToAnswer(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		e.onlyWith(0)
+		e.Run(time.Minute)
+		usual := e.Net.Blocked
+		e.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool { return usual(from, to, m) || is[*wire.ListBackups](m) }
+		e.onlyWith(1)
+		id := e.viewers(e.id, 1)[0]
+		e.settle()
+		e.replace(e.keepers[1])
+		e.After(300*time.Millisecond, func() { e.away = nil })
+		e.restart()
+		e.promise(e.get(e.id, id).Outcome == call.OK, check.Lost, "an admit goes with the disk, though a backup that answers has it")
 	})
 }
 

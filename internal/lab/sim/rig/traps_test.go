@@ -248,7 +248,8 @@ func (s *trap) breakWithoutIt() {
 	}
 }
 
-func TestAStoppedBackupGetsNothingUntilHomeHasClearedIt(t *testing.T) {
+// A break would not wait for it, so the edge must not say that a new folder could take over.
+func TestAStoppedBackupSecuresNoStopUntilHomeHasClearedIt(t *testing.T) {
 	playTrap(t, func(s *trap) {
 		s.stopBackup()
 		s.edge.Kill()
@@ -256,7 +257,12 @@ func TestAStoppedBackupGetsNothingUntilHomeHasClearedIt(t *testing.T) {
 		s.StartOn(s.edge)
 		s.hold(s.edge.ID, unit.Mbps, trapTTL)
 		s.Run(3 * time.Second)
-		s.breakWithoutIt()
+		process, stopped := s.Node(s.edge.ID), false
+		s.edge.Stop(func() { stopped = true })
+		s.within(time.Minute, "it stops", func() bool { return stopped })
+		if process.Unbacked() == nil {
+			s.failf(check.FalseCopy, "the stop counts on a copy that home knows as stopped")
+		}
 	})
 }
 
