@@ -24,7 +24,7 @@ bool faulty; /* The disk has been lost or put back. */
 byte numbered; /* the frames that numbered runs wrote, and that no break has left out */
 byte answered, answeredInBoot;
 
-bool unrestored, forgotten, undone, ignored, needless;
+bool unrestored, forgotten, undone, ignored, needless, erased;
 mtype = { SHIPPED_ALONE, RESTORED_ALONE, OUTRANKED }; /* to be reached */
 
 byte n; /* This holds nothing between steps. */
@@ -122,6 +122,18 @@ inline judge(forced) {
 	copy(logs[0], disk)
 }
 
+#ifdef NO_ASKING_FIRST /* An edge that goes on alone ships without regard to what the backup says that it has. */
+#define mayOverwrite(copy) true
+#else
+#define mayOverwrite(copy) (includes(disk, copy.head) || copy.number < disk.number)
+#endif
+
+inline shipAlone() {
+	erased = !includes(disk, logs[n].has & numbered);
+	assert(!erased);
+	copy(logs[n], disk)
+}
+
 #ifdef SNAPSHOT
 #define maySnapshot (logs[SNAPSHOT_LOG].has == 0)
 #else
@@ -143,7 +155,8 @@ end:
 		select(n : 0 .. 1);
 		if
 		STEP(n == 0 && answers && frames < FRAMES, answer())
-		STEP((judged || goesOn) && outranks(disk, logs[n]), reach(SHIPPED_ALONE, disk.beyond > 0); copy(logs[n], disk))
+		STEP(judged && outranks(disk, logs[n]), copy(logs[n], disk))
+		STEP(!judged && goesOn && mayOverwrite(logs[n]), reach(SHIPPED_ALONE, disk.beyond > 0); shipAlone())
 		STEP(n == 0, boot())
 		STEP(n == 0 && maySnapshot, copy(logs[SNAPSHOT_LOG], disk))
 		STEP(n == 0 && logs[SNAPSHOT_LOG].has != 0, boot(); faulty = true; copy(disk, logs[SNAPSHOT_LOG]))
