@@ -64,7 +64,7 @@ const (
 type Pairing struct {
 	Change uint32        `pb:"1" since:"8"`
 	With   *unit.NodeID  `pb:"2" since:"8"` // This machine is a holder too. It is nil if the run is alone.
-	From   unit.Position `pb:"3" since:"8"` // The two last paired here, which tells the other's disk from an older one.
+	From   unit.Position `pb:"3" since:"8"` // The two last paired with this frame, which tells the other's disk from any that it has replaced.
 }
 
 // Pair asks home to keep a pairing, unless it has a later one or another run is the newest.
@@ -126,10 +126,11 @@ type Mirrored struct {
 	Leaving bool   `pb:"6" since:"8"`  // The process is stopping.
 	Crowded bool   `pb:"10" since:"8"` // Its disk has too little space for it to lead.
 
+	End unit.Mark `pb:"8" since:"8"` // The log is whole, and ends here. A standby that is paired leaves it out.
+
 	// These say which of two that have no leader is to start.
-	Heard    Shift     `pb:"7" since:"8"` // The message is no older than this shift of the receiver.
-	End      unit.Mark `pb:"8" since:"8"` // The log is whole, and ends here.
-	Starting bool      `pb:"9" since:"8"` // The sender has a run number, or will take one whatever the receiver does.
+	Heard    Shift `pb:"7" since:"8"` // The message is no older than this shift of the receiver.
+	Starting bool  `pb:"9" since:"8"` // The sender has a run number, or will take one whatever the receiver does.
 }
 
 func init() {

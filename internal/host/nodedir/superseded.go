@@ -1,7 +1,6 @@
 package nodedir
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 )
@@ -9,9 +8,9 @@ import (
 // supersededFile in a node's folder keeps a machine that was replaced from evicting its replacement at its next boot.
 const supersededFile = "superseded"
 
-// NoteSuperseded saves that another machine or folder has taken the node over.
+// NoteSuperseded saves that another machine or folder has taken the node over. The note is empty, so a full disk takes it.
 func (n *Node) NoteSuperseded() error {
-	return save(n.Dir, file{supersededFile, public, fmt.Appendln(nil, "Another machine or folder has taken this node over. It does not start while this file is here.")})
+	return save(n.Dir, file{supersededFile, public, nil})
 }
 
 // Superseded returns the path of that note, or nothing if there is none.

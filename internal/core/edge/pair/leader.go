@@ -1,13 +1,14 @@
 // Package pair keeps an edge's log on a second machine, so that either can continue it. The machine that runs the
 // edge has a Leader, and the other a Standby, which writes the same frames into its own log.
 //
-// Home lists the holders: the machines whose logs have all that the edge has confirmed. Five rules keep that true.
+// Home lists the holders: the machines whose logs have all that the edge has confirmed. Six rules keep that true.
 //
 //  1. Only a holder continues a log. A run's check-in makes its machine the only one.
 //  2. A leader begins to wait for the standby, sees that catch up, and only then has home list it.
 //  3. It stops waiting only once home has struck the standby off. A time-out is only a reason to ask.
 //  4. A machine that may have forgotten a run of its own is given no log to vouch for until home has struck it off.
 //  5. A log says that it has two holders before home may, and that it has one only after home does. Only such a log goes on alone after a reboot.
+//  6. A pairing begins with a frame that only one shift is ever sent. Home lists a name, which a replaced machine shares, so that frame tells the two apart.
 //
 // While a leader waits, every answer needs a frame that is written after the request came, and that both have synced.
 // The standby syncs none once it has a run number, so no rule rests on a clock. See journal/standby.md.
@@ -102,6 +103,8 @@ func (l *Leader) Resume(s Stance) {
 		l.c.Log.AwaitMirror(0)
 		l.stream.dropUpTo(s.Wanted.From) // An older log may be a replaced machine's, whose successor has taken over.
 		l.prove()
+	} else if l.partner != nil { // No pairing may begin at the position of a frame that the last process has sent and lost.
+		l.c.Log.Touch()
 	}
 }
 
@@ -177,7 +180,7 @@ func (l *Leader) Refused(r wire.Refusal) {
 
 // NeedsBase reports whether the standby can be served only by restating the log.
 func (l *Leader) NeedsBase() bool {
-	remembers := l.said.Fit && l.said.Has.Pos >= l.c.Log.Synced()
+	remembers := l.said.Fit && l.said.End.Run == l.head().Run && l.said.End.Pos >= l.c.Log.Synced()
 	return l.said.Shift != 0 && l.stream.shift == 0 && !l.said.Leaving && (remembers || !l.Bound)
 }
 
@@ -227,6 +230,9 @@ func (l *Leader) hearStandby(m *wire.Mirrored) {
 		return
 	}
 	if l.said.Shift == 0 {
+		if l.Wanted.With != nil && l.c.Log.Synced() < l.Wanted.From { // Rule 6.
+			l.unpair()
+		}
 		l.untold = slices.SortedFunc(maps.Values(l.refusals), func(a, b wire.Refusal) int { return cmp.Compare(a.Place, b.Place) })
 	}
 	l.said, l.silent = *m, 0
@@ -306,7 +312,8 @@ func (l *Leader) unpair() {
 func (l *Leader) want(with *unit.NodeID) {
 	l.Stance, l.agreed = Stance{Wanted: wire.Pairing{Change: l.Wanted.Change + 1, With: with, From: l.Wanted.From}, Bound: true}, false
 	if with != nil {
-		l.Wanted.From = l.has
+		l.c.Log.Touch()
+		l.Wanted.From = l.c.Log.Latest()
 	}
 	l.home.Greetings, l.home.GreetAt = 0, 0
 	l.c.Mark()

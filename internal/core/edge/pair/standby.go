@@ -127,7 +127,7 @@ func (s *Standby) Receive(message wire.Message) {
 		s.hearLeader(m)
 	case *wire.Mirrored:
 		s.owes = s.owes || m.Shift != s.other.shift
-		if said := s.other.idles; said != nil && said.Shift == m.Shift && m.Has.Pos > said.Has.Pos { // It has followed some leader since.
+		if said := s.other.idles; said != nil && said.Shift == m.Shift && m.End.Compare(said.End) > 0 { // It has followed some leader since.
 			s.other.idles = nil
 		}
 		overtaken := s.Led() && m.End.Number < s.other.leads.Number // It is from before the run that is heard.
@@ -238,8 +238,11 @@ func (s *Standby) Flush(now unit.Mono) unit.Mono {
 
 func (s *Standby) tell() {
 	m := &wire.Mirrored{Shift: s.c.Shift, Refused: s.refuse, Fit: s.fit, Leaving: s.Leaving, Crowded: s.crowded}
-	if m.Has, m.Synced = s.points(); !s.Led() && s.couldStart() {
-		m.Heard, m.End, m.Starting = s.other.shift, s.End(), s.Starting || s.insists()
+	if m.Has, m.Synced = s.points(); !s.Led() || s.other.leads.For != s.c.Shift || !s.other.leads.Paired {
+		m.End = s.End()
+	}
+	if !s.Led() && s.couldStart() {
+		m.Heard, m.Starting = s.other.shift, s.Starting || s.insists()
 	}
 	s.owes, s.refuse = false, 0
 	s.c.Env.Send(s.c.Partner, m)
@@ -265,7 +268,8 @@ func (s *Standby) Dark() bool { return !s.hears() }
 // Ground is what a start is to tell home.
 func (s *Standby) Ground() wire.Ground {
 	// Two that do not hear each other would supersede each other's starts for ever, if neither gave the other time.
-	patience := beatsToOvertake << min(s.Deposals, 5)
+	// That time doubles until it is enough for any break.
+	patience := beatsToOvertake << min(s.Deposals, 16)
 	switch {
 	case s.insists() && s.Deposed && s.Deposals > 2 && s.beats < patience/4: // The other insists too.
 		return wire.GivesWay

@@ -7,6 +7,7 @@ import (
 	"headroom/internal/core/edge/durable"
 	"headroom/internal/core/edge/store"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
 
@@ -21,7 +22,7 @@ func TestAHalfsWordThatItHasNoLogLapsesOnceItShowsOne(t *testing.T) {
 	if !s.MayBreak() {
 		t.Fatal("it may not break, although the other has no log")
 	}
-	s.Receive(&wire.Mirrored{Shift: others, Has: wire.Point{Pos: 107}, Fit: true})
+	s.Receive(&wire.Mirrored{Shift: others, End: unit.Mark{Number: 1}, Fit: true})
 	if s.MayBreak() {
 		t.Error("it may break, although the other has a log now")
 	}

@@ -42,3 +42,18 @@ func TestHalvesThatMayBothStartDoNotSupersedeEachOtherForEver(t *testing.T) {
 		})
 	}
 }
+
+func TestHalvesThatBothInsistLetOneFinishABreakOfAnyLength(t *testing.T) {
+	couples(t, plan.TrustNever, func(c *couple) {
+		c.Isolate([]unit.NodeID{c.own.ID})
+		c.declarePutBack(c.own)
+		c.serves(5*time.Second, "the standby takes over")
+		c.Run(2 * time.Second)
+		c.HealAll()
+		for _, id := range c.Plan().Nodes[pairedEdge].Backups {
+			c.Machines[id].Lag = 25 * time.Second
+		}
+		c.declarePutBack(c.standby)
+		c.within(5*time.Minute, "the edge breaks", func() bool { return c.Check.Counts.Breaks > 0 })
+	})
+}
