@@ -53,12 +53,13 @@ type Standby struct {
 	Deposals int  // It has been superseded so often since it last followed a leader.
 	Deposed  bool // It has neither led nor followed since the last time.
 
-	other  other
-	unled  int // For so many beats the other machine has neither led nor been starting.
-	beats  int // The shift has lasted so long.
-	beatAt unit.Mono
-	owes   bool   // The other machine is to be told how things stand,
-	refuse uint32 // and that a Mirror of this attempt did not fit.
+	other   other
+	unled   int // For so many beats the other machine has neither led nor been starting.
+	beats   int // The shift has lasted so long.
+	askedIn int // AskAnew began in this beat.
+	beatAt  unit.Mono
+	owes    bool   // The other machine is to be told how things stand,
+	refuse  uint32 // and that a Mirror of this attempt did not fit.
 }
 
 type written struct {
@@ -149,7 +150,7 @@ func (s *Standby) hearLeader(m *wire.Mirror) {
 	if !s.other.overtook(m) {
 		s.other, s.unled, s.Deposals, s.Deposed, s.GivenUp = other{leads: m}, 0, 0, false, nil
 	}
-	s.owes = s.owes || len(m.Parts) == 0 || m.For != s.c.Shift
+	s.owes = s.owes || m.For == 0 || m.For == s.c.Shift && len(m.Parts) == 0 // An answer would draw the frames away from a twin that they are for.
 	switch has, _ := s.points(); {
 	case m.For != s.c.Shift:
 	case m.After != has, has == wire.Point{} && !m.Afresh, s.c.Unsaved() > len(s.unsaved):
@@ -296,6 +297,15 @@ func (s *Standby) Outdated(newest unit.RunNumber) {
 	if s.GivenUp != nil && newest > *s.GivenUp {
 		s.GivenUp = nil
 	}
+}
+
+// AskAnew begins another shift, once, so that only a later word of the other machine counts. It reports whether that is still awaited.
+func (s *Standby) AskAnew() (waits bool) {
+	if s.askedIn == 0 && s.otherIdles() {
+		s.c.Shift += 2
+		s.other.idles, s.askedIn, s.owes = nil, s.beats+1, true
+	}
+	return !s.insists() && s.other.idles == nil && s.hears() && s.askedIn != 0 && s.beats < s.askedIn+beatsToTakeOver
 }
 
 // MayBreak reports whether a start may break although the other machine is a holder.

@@ -12,6 +12,7 @@ import (
 type Partner interface {
 	Ground() wire.Ground
 	Outdated(newest unit.RunNumber) // It takes the news that another run has taken a number since.
+	AskAnew() (waits bool)          // It forgets the other's word from before this start's number, and reports whether a later one may yet come.
 	MayBreak() bool                 // It reports whether the other is known to have no better log, or has been given up.
 }
 
@@ -68,9 +69,14 @@ func (m *Machine) shouldHaveAll() bool {
 	return m.isHolder()
 }
 
-func (m *Machine) mustYield() bool {
-	return m.c.Partner != nil && m.register != nil && m.register.Holders.HasOther(m.self, m.c.Machine) && !m.c.Partner.MayBreak()
+func (m *Machine) otherIsHolder() bool {
+	return m.c.Partner != nil && m.register != nil && m.register.Holders.HasOther(m.self, m.c.Machine)
 }
+
+// awaitsWord keeps a break from resting on an old word of the other half, which may have paired with a third machine since.
+func (m *Machine) awaitsWord() bool { return m.otherIsHolder() && m.c.Partner.AskAnew() }
+
+func (m *Machine) mustYield() bool { return m.otherIsHolder() && !m.c.Partner.MayBreak() }
 
 // leftBehind reports whether the other machine may have gone on without the end of the log that is taken. A backup has no such end.
 func (m *Machine) leftBehind() bool {

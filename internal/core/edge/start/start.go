@@ -287,6 +287,8 @@ func (m *Machine) judge() phase {
 	switch {
 	case m.out.Kind == view.Broke && m.alone:
 		return overruled
+	case m.out.Kind == view.Broke && m.awaitsWord():
+		return judging
 	case m.out.Kind == view.Broke && m.mustYield():
 		return yielded
 	case m.out.Kind == view.Broke:
