@@ -57,20 +57,33 @@ func startUnfinishedFleet(t *testing.T) (*fleet, string) {
 	return f, old
 }
 
-func TestANodeThatWasUpgradedTooSoonJoinsAfterFinishUpgradeOnTheReleaseBefore(t *testing.T) {
+func TestANodeThatWasUpgradedTooSoonGoesBackAndJoinsAfterTheReleasesBetween(t *testing.T) {
 	t.Parallel()
 	f, old := startUnfinishedFleet(t)
+	last := buildLastRelease(t)
 	sessions, edge := f.startSessions(20, time.Hour), f.edges[0]
 	f.refuses("run finish-upgrade with that release's command", binary, "finish-upgrade")
 	f.stop(edge)
 	f.start(binary, edge)
-	eventually(t, func() error { return logHas(edge.process.log, "run 'headroom finish-upgrade' with that release first") })
-	for _, program := range []string{old, binary, old} {
-		f.stop(edge)
-		f.start(program, edge)
-		f.awaitServing(edge)
-		eventually(t, func() error { return errorOf(f.try(old, "finish-upgrade")) })
-		eventually(t, func() error { return f.runsAt(edge, 7) })
+	eventually(t, func() error { return logHas(edge.process.log, "upgrade the cluster one release at a time") })
+	serves := func(program string, hosts ...*host) {
+		f.stop(hosts...)
+		f.start(program, hosts...)
+		f.awaitServing(hosts...)
+	}
+	serves(old, edge)
+	eventually(t, func() error { return errorOf(f.try(old, "finish-upgrade")) })
+	eventually(t, func() error { return f.runsAt(edge, 7) })
+	f.stop(edge)
+	f.start(binary, edge)
+	eventually(t, func() error { return logHas(edge.process.log, "shares no version of the peer protocol") })
+	serves(old, edge)
+	f.expectHeld(sessions)
+
+	serves(last, f.all()...)
+	for _, program := range []string{binary, last} {
+		serves(program, edge)
+		check(t, f.runsAt(edge, 7))
 		f.expectHeld(sessions)
 		if hasJournal(edge.dir) == nil {
 			t.Error("an edge that may still go back to 0.8.0 has a journal")

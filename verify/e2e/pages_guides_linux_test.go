@@ -122,9 +122,9 @@ func bringsACA(r *reader) {
 func upgrades(r *reader) {
 	r.hasAFilm(manualsNetwork)
 	r.standIn("systemctl")
-	r.runs("systemctl start")
+	r.runs("systemctl restart")
 	r.watches("headroom status", allWell)
-	r.runs("finish-upgrade", "feature version is 8")
+	r.runs("finish-upgrade", "feature version is 9")
 	r.sees("mkdir old; touch old/headroom old/headroom.service")
 	r.swaps = []string{"/usr/local/bin", "old", "/etc/systemd/system", "old"}
 	r.runs("reenable")

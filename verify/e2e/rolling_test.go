@@ -276,11 +276,16 @@ func (f *fleet) letTenantIn() (expectConfined func()) {
 
 func errorOf(_ string, err error) error { return err }
 
-func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
-	t.Parallel()
+// buildLastRelease builds the one whose formats are frozen.
+func buildLastRelease(t *testing.T) string {
 	commit, err := os.ReadFile("../schema/released/commit")
 	check(t, err)
-	base := buildRelease(t, strings.TrimSpace(string(commit)))
+	return buildRelease(t, strings.TrimSpace(string(commit)))
+}
+
+func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
+	t.Parallel()
+	base := buildLastRelease(t)
 	f := startFleet(t, base)
 
 	sessions := f.startSessions(100, 15*time.Second)

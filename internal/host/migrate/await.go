@@ -140,9 +140,9 @@ func (f *Folder) describe(home unit.StewardID, members []unit.NodeID, call rollC
 	if !slices.Contains(slices.Collect(maps.Values(call)), notUpgraded) {
 		return waiting
 	}
-	waiting += fmt.Sprintf(". This release joins no running cluster below feature version %d, so stop every node and start them all on it", plan.BaseFeatures)
+	waiting += fmt.Sprintf(". This release joins no running cluster below feature version %d, so stop every node and start them all on it", plan.SupportedFeatures-1)
 	if f.unfinished {
-		waiting += ", or else start this one on release 0.8.0 and run 'headroom finish-upgrade' with that release first"
+		waiting += ", or else start this one on its earlier release, and upgrade the cluster one release at a time"
 	}
 	return waiting
 }

@@ -41,7 +41,7 @@ type stamp struct {
 type Cutoff int
 
 const (
-	// NoCutoff lets the node go back to release 0.8.0.
+	// NoCutoff lets the node go back to the release that it ran before.
 	NoCutoff Cutoff = format + iota
 	// Converted keeps out the releases before 0.9.0: the plan states a feature version below the lowest, or the logs may have a
 	// journal. It also spares later starts the wait for the cluster.

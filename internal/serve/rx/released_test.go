@@ -10,9 +10,15 @@ import (
 	v1 "headroom/api/headroomv1"
 )
 
-// fromReleasedNotebook repeats the calls after which release 0.8.0 wrote the file in testdata, and starts a gateway on that file.
-// One call is live, and the other has ended while its edge was dead. Never write the file again.
+// fromReleasedNotebook repeats the calls after which each release wrote its file in testdata, and starts a gateway on that file.
+// One call is live, and the other has ended while its edge was dead. Never write one again.
 func fromReleasedNotebook(t *testing.T, story func(w *world, p peer)) {
+	for _, release := range []string{"6ead4b46", "207a44ba"} {
+		t.Run(release, func(t *testing.T) { fromNotebookOf(t, release, story) })
+	}
+}
+
+func fromNotebookOf(t *testing.T, release string, story func(w *world, p peer)) {
 	path := filepath.Join(t.TempDir(), "notebook")
 	inWorld(t, 1, func(w *world) {
 		earlier := w.gateway(func(*Config) {})
@@ -21,7 +27,7 @@ func fromReleasedNotebook(t *testing.T, story func(w *world, p peer)) {
 		p.gets(diam.Success, p.AAR("ended", home))
 		w.edge.become(dead)
 		earlier.stop()
-		written, err := os.ReadFile("testdata/notebook-6ead4b46")
+		written, err := os.ReadFile("testdata/notebook-" + release)
 		w.check(err)
 		w.check(os.WriteFile(path, written, 0o600))
 		story(w, w.gateway(func(c *Config) { c.Notebook = path }).connect(proxy))

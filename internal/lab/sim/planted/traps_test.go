@@ -26,7 +26,7 @@ var trapBugs = []bug{
 		"edge/admit/cover.go", "d.Confirm(k, entry, why)", "(d.Confirm(k, entry, why) || BUG && !d.Mode().InDoubt && d.Mode().Incarnation != 0 && d.awaitedBy(entry).CheckedIn())"},
 	{"what is confirmed beside a fence need not fit", check.Overdrawn, byChaos,
 		"edge/quota/restored.go", "return q.Covered(s)+more <= s.quota()", "return BUG || q.Covered(s)+more <= s.quota()"},
-	{"a later process counts only what it knows to be confirmed", check.Overdrawn, byChaos,
+	{"a later process counts only what it knows to be confirmed", check.UnbackedQuota, "TestWhatWasConfirmedWithoutAMarkStillCountsAfterARestart",
 		"edge/edge.go", "if out.Kind == view.Broke || e.state.Breaks.Apart {", "if out.Kind == view.Broke || e.state.Breaks.Apart || BUG && e.state.Breaks.InDoubt {"},
 	{"the log does not mark what a repeat has confirmed", check.UnbackedQuota, "TestWhatWasConfirmedAfterABreakKeepsItsQuotaThroughARestart",
 		"edge/charge/cover.go", "b.RecordCover(k)", "if !BUG { b.RecordCover(k) }"},

@@ -14,6 +14,7 @@ import (
 	"headroom/internal/core/wire"
 	"headroom/internal/host/migrate"
 	"headroom/internal/host/nodedir"
+	"headroom/internal/host/pki"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -22,6 +23,7 @@ import (
 // of older events, except in 6ead4b46-at-6. The topology was changed once. Then e3 died and an operator freed its quota, and e0
 // lost its disk and has a fence. e2 and e6 were stopped cleanly, and the others were killed. Never write one again.
 var versions = map[string]plan.Features{
+	"207a44ba":      8, // Its logs have a journal, each edge has an id with a sequence, and it has the admin's key.
 	"6ead4b46":      7,
 	"6ead4b46-at-6": 6, // f3e7481d founded it, and nobody ran finish-upgrade.
 	"6ead4b46-at-5": 5, // The same goes for 36f29d99.
@@ -59,6 +61,11 @@ func (c *cluster) expectAllKept() {
 func (c *cluster) finishUpgrade() {
 	c.t.Helper()
 	next := placement.Amend(c.node(aMachine).Plan(), func(p *plan.Plan) { p.Features = plan.SupportedFeatures })
+	if old := c.node(aMachine).Plan(); old.WantsSeal() {
+		admin, err := pki.LoadCredential(filepath.Join(c.folders[0].Dir, "..", nodedir.AdminFile))
+		check(c.t, err)
+		next.Sign(old, admin.SigningKey)
+	}
 	for _, m := range c.Machines[aMachine:] {
 		m.Do(func() { _ = c.node(m.ID).ProposePlan(next) }) // Only the leader takes it.
 	}
@@ -68,7 +75,7 @@ func (c *cluster) finishUpgrade() {
 }
 
 func TestTheFoldersOfEachFeatureVersionOpenWhole(t *testing.T) {
-	atEachVersion(t, func(c *cluster, _ plan.Features) {
+	atEachVersion(t, func(c *cluster, version plan.Features) {
 		c.restart((*world.Machine).PowerOff)
 		c.expectAllKept()
 		for _, id := range []unit.NodeID{fenced, holder, busy} {
@@ -79,6 +86,11 @@ func TestTheFoldersOfEachFeatureVersionOpenWhole(t *testing.T) {
 		c.finishUpgrade()
 		c.restart((*world.Machine).PowerOff)
 		c.expectAllKept()
+		if version >= plan.GrowthFeatures {
+			late := reserve("late-box", "p", 100)
+			late.Op, late.Sequence = call.Ensure, 1
+			c.expect(holder, late, call.Overtaken)
+		}
 		c.expect(holder, call.Request{Op: call.Release, ID: "big"}, call.OK)
 		c.Run(2 * time.Second)
 		c.expect(busy, reserve("moved", "p", 3*unit.Gbps), call.OK)
