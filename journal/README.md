@@ -245,6 +245,7 @@ The [bug stories](bugs/README.md) have an index of their own, and [experiments](
 
 ### Topologies, formats and upgrades
 
+- [Feature version 9](feature-version-9.md). How a folder keeps 0.9.0 out, and which upgrades chaos plays.
 - [The refused work](the-refused-work.md). A large body of work that failed CI, and where to find it.
 - [A schema that can grow](schema.md). Formats that allow an upgrade of one node at a time.
 - [One migration](migration.md). One package converts the folders of all older releases.
@@ -287,6 +288,7 @@ The [bug stories](bugs/README.md) have an index of their own, and [experiments](
 
 ### Models, checkers and audits
 
+- [The doors on one disk](doors-on-one-disk.md). Why tests on real processes failed now and then on a quiet machine.
 Chaos is the simulator with random faults, and the audit tests real processes. In a *second reading*, a model that had not written a change checked that its tests were as strict as before. Audits and second readings record one commit each.
 
 - [Three tests that failed once frames left before their answers](second-reading-of-the-tails-tests.md). A check of three tests that a fix had changed.
