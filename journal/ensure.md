@@ -33,6 +33,8 @@ A live entry has its sequence, and `Terms` holds the hash of that sequence's wis
 - A revision tells two holders of an id apart by the millisecond of their admits. That was enough while an id stayed dead for a minute. The bar now keeps the last revision, and the next holder begins above it.
 - A `Release` with no sequence bars all sequences. Its contract says that the id stays dead.
 
+A request that waits at first recorded its sequence and renewed the id beforehand. It now [changes nothing](bugs/a-waiting-ensure-spent-its-sequence.md).
+
 ## The repeat of a rejected change
 
 A repeat never moves a reservation, and a rejection records its sequence. So "send it again after `retryAfter`" cannot work for a change, and the contract did not say what that repeat answers.

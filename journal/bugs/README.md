@@ -31,6 +31,7 @@ A story is listed once, under the subject of its title.
 ## Requests, sessions and the Go client
 
 - [A batch's search skipped the part that was in its way](a-batchs-search-skipped-the-part-in-its-way.md)
+- [A box that tried again kept its own id barred](a-box-kept-its-own-id-barred.md)
 - [A carried expiry hid a late copy's extension](a-carried-expiry-hid-an-extension.md)
 - [A Go session outlasted its expiry on a machine that was suspended](suspended-caller-outlasts-its-expiry.md)
 - [A held Modify landed after a later one that a session had confirmed](confirmed-modify-cancels-a-shut-out.md)
@@ -51,7 +52,9 @@ A story is listed once, under the subject of its title.
 - [A stale Modify was confirmed](a-stale-modify-was-confirmed.md)
 - [A stream's Reserve outlived its Release](stream-holds-reserve-past-release.md)
 - [After a Modify timed out, a session showed terms that the edge no longer held](session-hides-an-unanswered-modify.md)
+- [An `Ensure` that "had no effect" had spent its sequence](a-waiting-ensure-spent-its-sequence.md)
 - [An applied Modify read as refused](an-applied-modify-read-as-refused.md)
+- [An atomic batch was tried by other rules than it was applied by](a-batch-was-tried-by-other-rules.md)
 - [An edge confirmed and extended what no quota covered](uncovered-reservations.md)
 - [An end that a late copy brought had stale terms](a-late-end-had-stale-terms.md)
 - [An outdated Modify moved a restored reservation's revision](outdated-modify-moves-the-revision.md)

@@ -49,6 +49,7 @@ func (b *Book) BarOf(k Key) Bar {
 
 // SetBar gives k's tombstone a bar, or takes that away. It lasts as long as the key is dead.
 func (b *Book) SetBar(k Key, bar Bar) {
+	b.changing(k)
 	if bar.Sequence == 0 {
 		b.dropBar(k)
 		return

@@ -113,6 +113,7 @@ type Book struct {
 	sequenced int
 	latest    unit.Time // No entry has ever had a later expiry.
 	era       uint64    // It counts the calls of Unstate.
+	undo      undo
 	pacer     *work.Pacer
 
 	visited [maxTextBytes]byte // This is Scan's copy of a text, which outlasts the entry.
@@ -231,6 +232,7 @@ func (b *Book) Put(k Key, text string, e Entry) { b.PutBytes(k, b.given[:copy(b.
 func (b *Book) PutBytes(k Key, text []byte, entry Entry) {
 	e := &entry
 	b.pacer.Spend(work.Lookup)
+	b.changing(k)
 	p, r := b.locate(k)
 	n, form := r.number(), shapeOf(e, len(text))
 	b.holds.set(k, e.Hold)
@@ -301,6 +303,7 @@ func (b *Book) dropText(s *slot) {
 // that an id which is released again and again does not hold up the forgetting of those behind it.
 func (b *Book) End(k Key, until unit.Time) {
 	b.pacer.Spend(work.Lookup)
+	b.changing(k)
 	p, r := b.locate(k)
 	switch {
 	case r == nowhere:

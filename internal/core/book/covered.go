@@ -4,6 +4,7 @@ import "headroom/internal/core/work"
 
 // SetCovered notes that a live entry has been confirmed since the edge last broke.
 func (b *Book) SetCovered(k Key) {
+	b.changing(k)
 	_, r := b.locate(k)
 	b.blocks.At(r.number() / blockSize).covered |= 1 << (r.number() % blockSize)
 }

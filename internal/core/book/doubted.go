@@ -2,6 +2,7 @@ package book
 
 // SetDoubted notes whether a live entry was last shown to the readers of events as unconfirmed, and returns what was noted before. Logs do not keep that.
 func (b *Book) SetDoubted(k Key, doubted bool) (was bool) {
+	b.changing(k)
 	word, bit := b.doubtedBit(k)
 	was = *word&bit != 0
 	if *word &^= bit; doubted {

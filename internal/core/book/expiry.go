@@ -140,6 +140,7 @@ func (b *Book) Earliest() (Key, Entry, bool) {
 
 // SetRefused notes whether a live entry's last extension was refused. Logs do not keep that.
 func (b *Book) SetRefused(k Key, refused bool) {
+	b.changing(k)
 	if _, r := b.locate(k); r != nowhere && !r.dead() {
 		in, bit := b.blocks.At(r.number()/blockSize), uint64(1)<<(r.number()%blockSize)
 		in.refused &^= bit
@@ -152,5 +153,5 @@ func (b *Book) SetRefused(k Key, refused bool) {
 // Refused returns what SetRefused has noted of a live entry.
 func (b *Book) Refused(k Key) bool {
 	_, r := b.locate(k)
-	return r != nowhere && b.blocks.At(r.number()/blockSize).refused&(1<<(r.number()%blockSize)) != 0
+	return r != nowhere && !r.dead() && b.blocks.At(r.number()/blockSize).refused&(1<<(r.number()%blockSize)) != 0
 }

@@ -2,6 +2,7 @@ package book
 
 // SetLong notes whether a live entry counts against the long allowances. Logs do not keep that, and it must be unset before the entry ends.
 func (b *Book) SetLong(k Key, long bool) {
+	b.changing(k)
 	word, bit := b.longBit(k)
 	if *word &^= bit; long {
 		*word |= bit

@@ -98,7 +98,6 @@ type Request struct {
 	// Follows says that an earlier request of the same batch or stream may have this id and a Wait. If that one is
 	// still waiting, this one is decided after it.
 	Follows bool
-	Resumes Progress // The edge sets this in an Ensure that it has kept waiting.
 	Stream  StreamID
 }
 
@@ -218,13 +217,12 @@ type Reservation struct {
 type Answer struct {
 	Outcome     Outcome
 	Reason      Reason
-	Limit       Limit    // It comes with OverLimit.
-	Waited      bool     // The first decision was that quota is on its way, and the edge repeated the request.
-	Stale       bool     // With OK, a Modify named an earlier revision, and found terms that it asks for.
-	InDoubt     bool     // With Rejected, a break may have lost an earlier attempt of this Reserve.
-	Advisory    bool     // With Rejected, the topology does not enforce it.
-	Overdue     bool     // With Unavailable, the reservation keeps its room past its expiry.
-	Progress    Progress // With Rejected, an Ensure has got so far.
+	Limit       Limit // It comes with OverLimit.
+	Waited      bool  // The first decision was that quota is on its way, and the edge repeated the request.
+	Stale       bool  // With OK, a Modify named an earlier revision, and found terms that it asks for.
+	InDoubt     bool  // With Rejected, a break may have lost an earlier attempt of this Reserve.
+	Advisory    bool  // With Rejected, the topology does not enforce it.
+	Overdue     bool  // With Unavailable, the reservation keeps its room past its expiry.
 	Link        string
 	Class       string // If a class's limit on Link refused the request, this names the class.
 	RetryAfter  time.Duration

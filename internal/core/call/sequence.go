@@ -12,12 +12,3 @@ func (op Op) Creates() bool { return op == Reserve || op == Ensure }
 
 // Failed reports whether an outcome is an error.
 func (o Outcome) Failed() bool { return o > Rejected && o != Overtaken }
-
-// Progress is what the earlier decisions of an Ensure have done to a live id.
-type Progress uint8
-
-// The steps.
-const (
-	Renewed   Progress = iota + 1 // It is a repeat, and has renewed the reservation.
-	Sequenced                     // It has also recorded its sequence, so it is no repeat of itself.
-)

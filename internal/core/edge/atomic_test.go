@@ -152,6 +152,32 @@ func TestAPowerLossLeavesAllOfABatchOrNone(t *testing.T) {
 	}
 }
 
+// endMany leaves the book with far more tombstones than entries.
+func (c *cluster) endMany() {
+	for range 18 {
+		ends := make([]call.Request, 500)
+		for i := range ends {
+			ends[i] = call.Request{Op: call.Release, ID: c.reserve("", 0).ID}
+		}
+		c.askAll(0, ends...)
+	}
+}
+
+func TestABatchMayEnsureAndReleaseAnIDAmongManyThatHaveEnded(t *testing.T) {
+	c := newCluster(t, network{})
+	c.endMany()
+	c.expect(call.OK, switchOff(1))
+	c.expect(call.Invalid, call.Request{Op: call.Extend, ID: "box", TTL: 3 * hour})
+	c.expectParts(patiently(atomically(wish(2, "bare", mbps), switchOff(2))), call.OK, call.OK)
+}
+
+func TestRestatingAFilmInABatchFreesNoLongAllowance(t *testing.T) {
+	c := newCluster(t, network{shortTTL: "1m"})
+	c.atOnce(0, wish(1, "bare", 80*mbps, lasting(20*time.Minute)))
+	c.Run(20*time.Minute - 20*time.Second)
+	c.expectParts(patiently(atomically(wish(2, "bare", 80*mbps, lasting(time.Second)), c.reserve("bare", 80*mbps))), call.OK, call.OK)
+}
+
 func (c *cluster) randomPart() call.Request {
 	r := c.randomRequest()
 	r.Tenant, r.Wait = everyTenant[int(r.ID[len(r.ID)-1])%len(everyTenant)], 0

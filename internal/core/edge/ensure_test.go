@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 )
 
 func wish(sequence call.Sequence, path string, rate unit.Kbps, edits ...func(*call.Request)) call.Request {
@@ -107,17 +109,113 @@ func TestARepeatRaisesAnAdaptiveStreamButNeverMovesIt(t *testing.T) {
 	}
 }
 
-func TestALiveIDIsRenewedBeforeItWaits(t *testing.T) {
+func TestAnEnsureHasNoEffectWhileItWaits(t *testing.T) {
+	for name, change := range map[string]call.Request{"alone": wish(3, "alt", 600*mbps), "in an atomic batch": patiently(atomically(wish(3, "alt", 600*mbps)))} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, network{})
+			old := c.atOnce(0, wish(1, "bare", mbps))
+			c.Run(time.Second)
+			answers := c.askAll(0, change, call.Request{Op: call.Get, ID: "box"}, wish(1, "bare", mbps), switchOff(2))
+			if read := answers[1].Reservation; read.Path != "bare" || read.Expires != old.Expires {
+				t.Errorf("while it waits it reads as %+v", read)
+			}
+			if a := answers[0]; a.Outcome != call.OK || !a.Waited || c.get(0, "box").Path != "alt" {
+				t.Errorf("lower sequences have ended its wait: %+v", answers)
+			}
+		})
+	}
+}
+
+func TestAWaitingEnsureThatEndsInAnErrorHasHadNoEffect(t *testing.T) {
 	c := newCluster(t, network{})
 	old := c.atOnce(0, wish(1, "bare", mbps))
 	c.Run(time.Second)
-	answers := c.askAll(0, wish(3, "alt", 600*mbps), call.Request{Op: call.Get, ID: "box"}, wish(2, "bare", 2*mbps), switchOff(2))
-	if read := answers[1].Reservation; read.Path != "bare" || read.Expires <= old.Expires {
-		t.Errorf("while it waits it reads as %+v", read)
+	change := wish(2, "alt", 600*mbps, lasting(hour))
+	c.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { _, asks := m.(*wire.Report); return asks && from == 0 }
+	answer := c.send(0, change)
+	shorter := network{}.parse(t)
+	shorter.MaxTTL = 30 * time.Minute
+	c.applyTopology(shorter)
+	c.within(2*time.Second, "the wait ends", func() bool { return answer[0].Outcome != 0 })
+	if got := c.get(0, "box"); answer[0].Outcome != call.Invalid || got.Expires != old.Expires {
+		t.Fatalf("the answer %+v leaves %+v as %+v", answer[0], old, got)
 	}
-	if a := answers[0]; a.Outcome != call.OK || !a.Waited || answers[2].Outcome != call.Overtaken {
-		t.Errorf("lower sequences have ended its wait: %+v", answers)
+	c.atOnce(0, wish(2, "bare", mbps))
+}
+
+func TestAWaitEndsBeforeItsIDExpires(t *testing.T) {
+	c := newCluster(t, network{})
+	old := c.atOnce(0, wish(1, "bare", mbps, lasting(time.Second)))
+	c.Run(800 * time.Millisecond)
+	c.cutOff[0] = true
+	a := c.expect(call.Rejected, wish(2, "alt", 600*mbps))
+	if !a.Waited || a.Standing == nil || a.Standing.Revision != old.Revision || a.Left < 89*time.Second {
+		t.Errorf("%+v is left as %+v by %+v", old, a.Standing, a)
 	}
+}
+
+func TestARepeatedBatchRenewsWhatItCannotRaise(t *testing.T) {
+	for name, edit := range map[string]func(*call.Request){"at once": hasty, "with a wait": waiting} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, network{main: "100Mbps"})
+			films := c.must(1, c.reserve("bare", 85*mbps))
+			both := atomically(wish(1, "bare", 0, atRates(25*mbps, 4*mbps), withID("down")), wish(1, "bare", 0, atRates(25*mbps, 4*mbps), withID("up")))
+			c.Run(2 * time.Second)
+			c.expectRates(patiently(both), 4*mbps, 4*mbps)
+			edit(&both)
+			for range 3 {
+				c.Run(time.Minute)
+				c.expectRates(both, 4*mbps, 4*mbps)
+			}
+			c.release(1, films)
+			c.within(20*time.Second, "a repeat raises both", func() bool {
+				c.Run(100 * time.Millisecond)
+				a := c.expect(call.OK, both)
+				return a.Part(0).Reservation.Rate+a.Part(1).Reservation.Rate == 50*mbps
+			})
+		})
+	}
+}
+
+func TestARepeatInABatchForgoesItsRaiseForALaterPart(t *testing.T) {
+	c := foundCluster(t, letting{ownerLimit: 10 * mbps}.parse(t), 0, 1)
+	home := ownedBy("home")
+	other, adaptive := c.must(0, c.reserve("bare", 5*mbps, home)), wish(1, "bare", 0, home, atRates(8*mbps, 2*mbps))
+	c.atOnce(0, adaptive)
+	c.release(0, other)
+	c.expectRates(patiently(atomically(adaptive, c.reserve("bare", 4*mbps, home))), 2*mbps, 4*mbps)
+}
+
+func TestAnOptionThatThePlanHasLostHoldsUpNoRepeat(t *testing.T) {
+	c := newCluster(t, network{})
+	stated := wish(1, "", 8*mbps, withOptions(call.Option{Path: "bare"}, call.Option{Links: []string{"spare"}}))
+	c.atOnce(0, stated)
+	c.must(0, call.Request{Op: call.Modify, ID: "box", Rate: mbps})
+	renamed := network{}.parse(t)
+	renamed.Edges[0].Paths = slices.DeleteFunc(slices.Clone(renamed.Edges[0].Paths), func(p topology.Path) bool { return p.Name != "bare" })
+	c.applyTopology(renamed)
+	c.Run(2 * time.Second)
+	c.expect(call.Invalid, wish(1, "", 8*mbps, withID("other"), withOptions(stated.Options...)))
+	if raised := c.atOnce(0, stated); raised.Rate != 8*mbps {
+		t.Errorf("a repeat leaves %+v", raised)
+	}
+}
+
+func TestABoxThatTriesAgainDoesNotProlongItsOwnBar(t *testing.T) {
+	c := newCluster(t, network{})
+	c.atOnce(0, wish(1, "bare", mbps))
+	c.expect(call.OK, switchOff(0))
+	sequence := call.Sequence(2)
+	for ended := c.Time(); c.Time().Sub(ended) < call.DeadTime-time.Second; sequence++ {
+		c.expect(call.Ended, wish(sequence, "bare", mbps))
+		c.expect(call.OK, switchOff(sequence))
+		if c.Run(5 * time.Second); sequence == 6 {
+			c.reboot()
+		}
+	}
+	c.Run(2 * time.Second)
+	c.expectOvertaken(wish(sequence-1, "bare", mbps), sequence-1, false)
+	c.atOnce(0, wish(sequence, "bare", mbps))
 }
 
 func TestAReleaseEndsAWaitWhichThenTakesNothing(t *testing.T) {

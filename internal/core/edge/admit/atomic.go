@@ -20,9 +20,13 @@ type batch struct {
 	results []call.Answer // They are set once all parts have succeeded.
 	failed  int           // Otherwise the answer is this part's, or the whole batch's if this is negative.
 	weighed int           // Its parts have weighed so many shares.
+	found   []liveTerms   // Each part found these.
 	whole   quota.Weighing
 	search  search
 	yields  bool // The part that failed is an Ensure whose option would have to give way.
+
+	// A part has had a choice that it can do without, and no part may have one any longer.
+	tookOptional, modest bool
 
 	overAllowance   *call.Answer // This is the rejection of the first part that lacks a long allowance,
 	overAllowanceAt int          // and that is the part.
@@ -34,6 +38,17 @@ func (d *Desk) atomic(r *call.Request, patient bool) *call.Answer {
 		return &done
 	}
 	d.Expect(r.Parts)
+	b := &d.batch
+	b.tookOptional, b.modest = false, false
+	a := d.searchOptions(r, patient)
+	if a.Outcome == call.Rejected && b.tookOptional && !willWait(patient, a) {
+		b.modest = true
+		return d.searchOptions(r, patient)
+	}
+	return a
+}
+
+func (d *Desk) searchOptions(r *call.Request, patient bool) *call.Answer {
 	d.batch.search.begin(len(r.Parts))
 	for {
 		if a := d.attempt(r, patient); a != nil {
@@ -44,10 +59,10 @@ func (d *Desk) atomic(r *call.Request, patient bool) *call.Answer {
 
 // attempt is one trial of a batch. It returns nil if another is to follow, with a lesser option for some part.
 func (d *Desk) attempt(r *call.Request, patient bool) *call.Answer {
-	b, admits, admitted, lapsed, logged := &d.batch, d.admits, d.admitted, d.lapsed, d.Log.Pending()
+	b, admits, admitted, lapsed, budget, logged := &d.batch, d.admits, d.admitted, d.lapsed, d.budget, d.Log.Pending()
 	trial := d.BeginTrial(keyOf(&r.Parts[0]), len(r.Parts))
 	defer trial.Close()
-	b.overAllowance, b.yields = nil, false
+	b.failed, b.overAllowance, b.yields = -1, nil, false
 	results, failure := d.tryParts(r, trial, patient)
 	trial.TakeBack()
 	invariant.Check(d.Log.Pending() == logged, "a trial logs nothing")
@@ -57,7 +72,7 @@ func (d *Desk) attempt(r *call.Request, patient bool) *call.Answer {
 		b.results = results
 		return &done
 	}
-	d.admits, d.admitted, d.lapsed = admits, admitted, lapsed
+	d.admits, d.admitted, d.lapsed, d.budget = admits, admitted, lapsed, budget
 	switch {
 	case hasQuota:
 		return d.rejectOverAllowance(r, trial.Asker)
@@ -73,10 +88,11 @@ func (d *Desk) attempt(r *call.Request, patient bool) *call.Answer {
 }
 
 func (d *Desk) tryParts(r *call.Request, trial *charge.Trial, patient bool) (results []call.Answer, failure *call.Answer) {
-	results, d.batch.weighed = make([]call.Answer, len(r.Parts)), 0
+	results, d.batch.weighed, d.batch.found = make([]call.Answer, len(r.Parts)), 0, d.batch.found[:0]
 	for trial.Part = range r.Parts {
 		spent := d.Pacer.Spent()
 		d.countRelease(r, &r.Parts[trial.Part])
+		d.batch.found = append(d.batch.found, d.liveTerms(&r.Parts[trial.Part]))
 		a := d.decide(&r.Parts[trial.Part], patient)
 		d.Pacer.Served(spent)
 		if a.Outcome != call.OK {
@@ -100,9 +116,25 @@ func (d *Desk) countRelease(whole, part *call.Request) {
 	}
 }
 
-// turnDown is rejectChoice, except that a trial goes on as if a choice had its quota, and leaves that question to weighWhole.
-func (d *Desk) turnDown(asker book.Key, c *choice) (*choice, *call.Answer) {
-	if d.Trial() != nil && c.refusal == nil {
+// forgone refuses the choices that a request can do without. Its caller never sees it, since the request goes on without them.
+var forgone = call.Answer{Outcome: call.Rejected, Reason: call.LinkFull, RetryAfter: quota.RetryLater}
+
+// offer puts a part's choices in the order in which this trial is to try them, or refuses them all.
+func (b *batch) offer(part int, choices []choice) *call.Answer {
+	if choices[0].optional {
+		if b.modest {
+			return &forgone
+		}
+		b.tookOptional = true
+	}
+	b.search.arrange(part, choices)
+	return nil
+}
+
+// turnDown is rejectChoice, except where that would fail a batch or make it wait. Its trial then goes on as if the choice had
+// its quota, and leaves that question to weighWhole.
+func (d *Desk) turnDown(asker book.Key, c *choice, waits bool) (*choice, *call.Answer) {
+	if d.Trial() != nil && c.refusal == nil && (waits || !c.optional) {
 		return c, nil
 	}
 	return nil, d.rejectChoice(asker, c)
@@ -137,7 +169,15 @@ func (d *Desk) rejectWhole(r *call.Request, trial *charge.Trial) *call.Answer {
 	a := w.Refuse(now, trial.Asker, d.Quota.Touch)
 	d.waits.lacking, d.replaced, d.asker = w.Needs, charge.Holding{}, view.Asker{ID: trial.Asker[0]}
 	d.batch.failed, d.refused = trial.Quota.Blame(now, a)
-	return d.withSubject(&r.Parts[d.batch.failed], a)
+	return d.withSubject(&r.Parts[d.batch.failed], d.batch.found[d.batch.failed], a)
+}
+
+// showTrueStanding has the answer of an Ensure that has failed a batch show the id as it is, and not as the trial had it.
+func (d *Desk) showTrueStanding(part *call.Request, a *call.Answer) {
+	if part.Op == call.Ensure && (a.Outcome == call.Rejected || a.Outcome == call.Overtaken) {
+		shown := d.withStanding(part, keyOf(part), call.Answer{})
+		a.Standing, a.Left = shown.Standing, shown.Left
+	}
 }
 
 // concludeAtomic gives the answer to the batch that was decided last.
@@ -150,6 +190,7 @@ func (d *Desk) concludeAtomic(t call.Ticket, r *call.Request, a *call.Answer) {
 		}
 	case failed >= 0:
 		whole, parts = *d.note(&r.Parts[failed], a), make([]call.Answer, len(r.Parts))
+		d.showTrueStanding(&r.Parts[failed], &whole)
 		aborted := call.AbortedBy(failed)
 		for i := range parts {
 			parts[i] = *aborted

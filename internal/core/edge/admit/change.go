@@ -59,7 +59,7 @@ func (d *Desk) reserve(r *call.Request, k book.Key, patient bool) *call.Answer {
 		}
 		return d.reaffirm(r.ID, k, &entry)
 	}
-	if state == book.Dead && r.Revision != 0 && !d.Tried(k) && d.DeadByName(k) && d.MayRegain(k, r.Tenant, r.Revision, d.Router.Plan) {
+	if state == book.Dead && r.Revision != 0 && d.DeadByName(k) && d.MayRegain(k, r.Tenant, r.Revision, d.Router.Plan) {
 		state = book.Unknown
 	}
 	first := book.Entry{Began: now, Expires: now.Add(r.TTL), Terms: asked, Revision: admittedAs(r, d.revisionTime())}

@@ -27,6 +27,7 @@ type choice struct {
 	gives fields // Its option has these. The rest are the reservation's.
 	stays bool   // It is stranded, and is extended where it lies so that it outlives those that give way for it.
 
+	optional bool      // If all are refused, its request renews the reservation as it is.
 	raisable bool      // It is a new id's, and a repeat of its Ensure can raise it to the first choice.
 	lowest   unit.Kbps // Unless this is zero, its request can do with so much until a repeat raises it.
 
@@ -41,6 +42,7 @@ func (d *Desk) choiceFrom(k book.Key, entry book.Entry) *choice {
 	c := &d.choices[0]
 	c.Entry, c.Text = entry, append(c.Text[:0], d.Text(k)...)
 	c.Holding, c.SentHome, c.stays, c.gives = d.HoldingOf(c.Text, &entry), false, false, 0
+	c.optional, c.raisable, c.lowest = false, false, 0
 	return c
 }
 
@@ -112,7 +114,7 @@ func putStrandedLast(choices []choice) {
 }
 
 func (d *Desk) fillChoice(c *choice, r *call.Request, o *call.Option, given *defaults, mayStay bool) (refusal *call.Answer) {
-	c.raisable, c.lowest = false, 0
+	c.optional, c.raisable, c.lowest = false, false, 0
 	c.Entry, c.Holding, c.SentHome, c.stays = given.entry, charge.Holding{Route: given.route, Rate: given.entry.Rate}, false, false
 	if o.Rate != 0 {
 		c.Rate = o.Rate
@@ -150,10 +152,12 @@ func (d *Desk) fillChoice(c *choice, r *call.Request, o *call.Option, given *def
 // A patient caller is refused rather than given a worse choice while quota for a better one is on its way.
 func (d *Desk) choose(k book.Key, choices []choice, was *charge.Holding, old book.Entry, patient bool) (*choice, *call.Answer) {
 	var coming *choice // The best that lacks only quota which the links have room for.
-	asker, weighs := k, true
+	asker, weighs, only := k, true, len(choices) == 1 && !choices[0].optional
 	if trial := d.Trial(); trial != nil {
-		asker, weighs = trial.Asker, len(choices) > 1 // A batch is weighed as a whole, and a part only to pick its option.
-		d.batch.search.arrange(trial.Part, choices)
+		asker, weighs = trial.Asker, !only // A batch is weighed as a whole, and a part only to pick its option.
+		if refusal := d.batch.offer(trial.Part, choices); refusal != nil {
+			return nil, refusal
+		}
 	}
 	for i := range choices {
 		c := &choices[i]
@@ -172,7 +176,7 @@ func (d *Desk) choose(k book.Key, choices []choice, was *charge.Holding, old boo
 				d.weigh(asker, c, was)
 			}
 			if c.refusal == nil {
-				c.refusal = d.overAllowance(k, c, was, len(choices) == 1)
+				c.refusal = d.overAllowance(k, c, was, only)
 			}
 		}
 		switch {
@@ -194,12 +198,12 @@ func (d *Desk) choose(k book.Key, choices []choice, was *charge.Holding, old boo
 		case c.Verdict == policy.Short && coming == nil && !c.CutOff(d.Clock.Mono()):
 			coming = c
 			if patient {
-				return d.turnDown(asker, c)
+				return d.turnDown(asker, c, true)
 			}
 		}
 	}
 	if coming != nil {
-		return d.turnDown(asker, toFetch(coming, choices))
+		return d.turnDown(asker, toFetch(coming, choices), false)
 	}
 	// A choice that waits for the edge may yet fit, and its reason leaves open whether an earlier attempt holds anything.
 	for i := range choices {
@@ -210,7 +214,7 @@ func (d *Desk) choose(k book.Key, choices []choice, was *charge.Holding, old boo
 	last := len(choices) - 1 // If any choice could ever fit, the caller must hear when to try again.
 	for i := last; i >= 0; i-- {
 		if !neverFits(choices[i].refusal) {
-			return d.turnDown(asker, &choices[i])
+			return d.turnDown(asker, &choices[i], false)
 		}
 	}
 	return nil, choices[last].refusal

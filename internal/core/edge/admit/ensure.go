@@ -8,6 +8,7 @@ import (
 )
 
 // An Ensure only picks among the steps of Reserve, Modify and Extend, which have all the rules. See journal/ensure.md.
+// A decision that leaves it waiting changes nothing, so one that is then sent elsewhere or refused has had no effect.
 
 var otherHolder = call.Answer{Outcome: call.Exists, Cause: "this id is live with another class or owner, which cannot be changed"}
 
@@ -20,13 +21,15 @@ func (d *Desk) ensure(r *call.Request, k book.Key, patient bool) *call.Answer {
 	switch repeat := r.Sequence == known.Sequence; {
 	case state == book.Live && known.Sequence == 0:
 		return &madeByReserve
+	case known.Released() && d.Closed(k):
+		return d.create(r, k, book.Entry{}, book.Dead, patient) // It refuses.
 	case bars(known, r):
 		return d.withStanding(r, k, call.Answer{Outcome: call.Overtaken, Sequence: known.Sequence})
 	case repeat && wish != known.Wish:
 		return &otherWish
 	case state != book.Live:
 		return d.ensureAnew(r, k, &entry, state, patient)
-	case repeat && r.Resumes != call.Sequenced:
+	case repeat:
 		return d.repeatWish(r, k, entry, patient)
 	}
 	return d.takeWish(r, k, entry, patient)
@@ -47,9 +50,9 @@ func (d *Desk) ensureAnew(r *call.Request, k book.Key, expired *book.Entry, stat
 		return d.succeed(r, k, first, expired, patient)
 	}
 	switch {
-	case a.Outcome != call.Rejected, d.Trial() != nil, r.Sequence == known.Sequence:
+	case a.Outcome != call.Rejected, d.Trial() != nil, r.Sequence == known.Sequence, willWait(patient, a):
 	case expired.Rate != 0:
-		d.Rewish(k, &first)
+		d.Rewish(k, first.Sequence, first.Terms)
 	default:
 		if refusal := d.countUnknown(r.Tenant); refusal != nil {
 			return refusal
@@ -92,26 +95,45 @@ func (d *Desk) inOneStep(r *call.Request, patient bool) *call.Answer {
 
 // repeatWish renews a live entry, at a better rate if one fits where it lies. Its caller may never hear the answer, so it keeps all that it has.
 func (d *Desk) repeatWish(r *call.Request, k book.Key, old book.Entry, patient bool) *call.Answer {
+	met := old.Terms&book.Unmet == 0 || includes(d.listRepeated(r, k, &old), &old)
 	var refusal *call.Answer
 	if raises := d.listRaises(r, k, &old); len(raises) > 0 {
-		if refusal = d.changeAndRenew(r, k, raises, old, patient); refusal.Outcome == call.OK {
+		markOptional(raises, met)
+		if refusal = d.changeAndRenew(r, k, raises, old, patient); refusal.Outcome == call.OK || willWait(patient, refusal) {
 			return refusal
 		}
 	}
 	switch {
-	case patient && refusal != nil && worthWaiting(refusal):
-	case old.Terms&book.Unmet == 0, d.hasOption(r, k, &old):
+	case met:
 		return d.renewWish(r, k)
 	case refusal == nil || refusal.Outcome != call.Rejected:
 		refusal = d.Router.RouteOf(&old).Shares[0].Rejection(call.RejectedBefore, 0)
 	}
-	return d.keepTerms(r, k, refusal, call.Renewed, patient)
+	return d.keepTerms(r, k, *refusal)
 }
 
-// hasOption reports whether a live entry has the terms of one of a request's options.
-func (d *Desk) hasOption(r *call.Request, k book.Key, old *book.Entry) bool {
-	choices, _ := d.listWished(r, k, old)
-	return includes(choices, old)
+func markOptional(choices []choice, optional bool) {
+	for i := range choices {
+		choices[i].optional = optional
+	}
+}
+
+// listRepeated is listWished for a repeat. It leaves out the options that the plan no longer has, which were valid when it was first sent.
+func (d *Desk) listRepeated(r *call.Request, k book.Key, old *book.Entry) []choice {
+	choices, refusal := d.listWished(r, wishOf(r), k, old)
+	if refusal == nil {
+		return choices
+	}
+	valid := *r
+	valid.Options = slices.DeleteFunc(slices.Clone(r.Options), func(o call.Option) bool {
+		valid.Options = []call.Option{o}
+		_, refusal := d.listWished(&valid, 0, k, old)
+		return refusal != nil
+	})
+	if len(valid.Options) > 0 {
+		choices, _ = d.listWished(&valid, wishOf(r), k, old)
+	}
+	return choices
 }
 
 // includes reports whether one of the choices from listWished leaves the terms of its entry as they are.
@@ -133,11 +155,7 @@ func (d *Desk) listRaises(r *call.Request, k book.Key, old *book.Entry) []choice
 	if r.Rate <= old.Rate && !slices.ContainsFunc(r.Options, func(o call.Option) bool { return o.Rate > old.Rate }) {
 		return nil
 	}
-	choices, refusal := d.listWished(r, k, old)
-	if refusal != nil {
-		return nil // What the plan no longer has cannot be raised to, and is for the renewal to judge.
-	}
-	kept := 0
+	choices, kept := d.listRepeated(r, k, old), 0
 	for i := range choices {
 		c := &choices[i]
 		if c.Route != d.Router.RouteOf(old) || string(c.Text) != string(d.Text(k)) || c.Rate < old.Rate {
@@ -163,35 +181,32 @@ func (d *Desk) takeWish(r *call.Request, k book.Key, old book.Entry, patient boo
 	case r.TTL > p.MaxTTL:
 		return d.outsidePlan("ttl %v is above max_ttl, %v", r.TTL, p.MaxTTL)
 	}
-	choices, refusal := d.listWished(r, k, &old)
+	choices, refusal := d.listWished(r, wishOf(r), k, &old)
 	if refusal != nil {
 		return refusal
 	}
 	d.endHint(k, choices)
-	wished, met := choices[0].Entry, includes(choices, &old)
-	switch a := d.changeAndRenew(r, k, choices, old, patient); {
-	case a.Outcome == call.OK:
-		d.Rewish(k, &wished) // The terms and the expiry may both have stayed.
-		return a
-	case a.Outcome != call.Rejected:
-		return a
-	case met && (!patient || !worthWaiting(a)):
-		d.Rewish(k, &wished)
-		return d.renewWish(r, k)
+	terms, met := choices[0].Entry.Terms, includes(choices, &old)
+	markOptional(choices, met)
+	a := d.changeAndRenew(r, k, choices, old, patient)
+	switch {
+	case a.Outcome != call.Rejected, willWait(patient, a):
+	case met:
+		a = d.renewWish(r, k)
 	default:
-		if refusal = new(*a); !met {
-			wished.Terms |= book.Unmet
-		}
-		d.Rewish(k, &wished)
-		return d.keepTerms(r, k, refusal, call.Sequenced, patient)
+		a, terms = d.keepTerms(r, k, *a), terms|book.Unmet
 	}
+	if a.Outcome == call.OK || a.Outcome == call.Rejected && !willWait(patient, a) {
+		d.Rewish(k, r.Sequence, terms) // Even an admit may have left the terms and the expiry as they were.
+	}
+	return a
 }
 
 // listWished returns a request's options as changes of a live entry. Those that differ from it move its revision.
-func (d *Desk) listWished(r *call.Request, k book.Key, old *book.Entry) ([]choice, *call.Answer) {
+func (d *Desk) listWished(r *call.Request, wish book.Wish, k book.Key, old *book.Entry) ([]choice, *call.Answer) {
 	on := d.Router.RouteOf(old)
 	given := defaults{entry: *old, route: on, class: on.Class, owner: r.Owner}
-	given.entry.Sequence, given.entry.Terms = r.Sequence, uint64(wishOf(r))
+	given.entry.Sequence, given.entry.Terms = r.Sequence, uint64(wish)
 	choices, refusal := d.listChoices(r, &given)
 	if refusal != nil {
 		return nil, refusal
@@ -233,22 +248,21 @@ func (d *Desk) changeAndRenew(r *call.Request, k book.Key, choices []choice, old
 	return a
 }
 
-// keepTerms renews a live entry whose change has been rejected, and returns that rejection. One that waits is renewed as it begins to, and as it ends.
-func (d *Desk) keepTerms(r *call.Request, k book.Key, refusal *call.Answer, progress call.Progress, patient bool) *call.Answer {
-	a, waits := *refusal, patient && worthWaiting(refusal)
-	if a.Progress = progress; d.Trial() != nil || waits && r.Resumes != 0 {
-		return &a
+// keepTerms renews a live entry whose change has been rejected for good, and returns that rejection.
+func (d *Desk) keepTerms(r *call.Request, k book.Key, refusal call.Answer) *call.Answer {
+	if d.Trial() != nil { // The batch has failed.
+		return &refusal
 	}
-	lacking, refused, asker, replaced := slices.Clone(d.waits.lacking), d.refused, d.asker, d.replaced
+	refused, asker, replaced := d.refused, d.asker, d.replaced
 	d.extend(r, k) // The standing expiry shows whether that was refused.
-	d.waits.lacking, d.refused, d.asker, d.replaced = lacking, refused, asker, replaced
-	return d.withStanding(r, k, a)
+	d.refused, d.asker, d.replaced = refused, asker, replaced
+	return d.withStanding(r, k, refusal)
 }
 
 // withStanding adds the reservation as it is to an answer, if the id is live.
 func (d *Desk) withStanding(r *call.Request, k book.Key, a call.Answer) *call.Answer {
 	entry, state := d.find(k)
-	if state != book.Live || d.Tried(k) {
+	if state != book.Live {
 		return &a
 	}
 	shown := d.describe(r.ID, k, &entry)

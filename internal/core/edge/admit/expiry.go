@@ -85,7 +85,7 @@ func (d *Desk) mayHaveExpired(r call.Request) bool {
 func (d *Desk) showOverdue(r *call.Request) *call.Answer {
 	k := keyOf(r)
 	entry, _ := d.Find(k)
-	if r.Op != call.Get || d.isAnothers(k, r) || !d.Router.RouteOf(&entry).Named {
+	if r.Op != call.Get || d.Book.IsAnothers(k, r.Tenant, r.ID) || !d.Router.RouteOf(&entry).Named {
 		return &maybeOver
 	}
 	d.reply = maybeOver

@@ -6,7 +6,6 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
-	"headroom/internal/core/edge/store"
 	"headroom/internal/core/fair"
 	"headroom/internal/core/unit"
 )
@@ -36,20 +35,13 @@ func (d *Desk) crowded(tenant unit.Tenant) bool {
 // MemoryFull reports whether no tenant's new id would get memory.
 func (d *Desk) MemoryFull() bool { return d.Footprint(d.Usage) >= d.Room }
 
-// withinShare reports whether a rule lets a tenant have more of both the memory and the log, after what a trial has added.
+// withinShare reports whether a rule lets a tenant have more of both the memory and the log.
 func (d *Desk) withinShare(tenant unit.Tenant, allows func(held, free int) bool) bool {
-	var memory, log, triedMemory, triedLog int
-	shared, trial := d.Router.Plan.HasTenants(), d.Trial()
-	if !shared && trial == nil {
+	if !d.Router.Plan.HasTenants() {
 		return true
 	}
-	if shared {
-		memory, log = d.Burden(tenant)
-	}
-	if trial != nil {
-		triedMemory, triedLog = store.Burden(trial.Added, 0, 0)
-	}
-	return allows(memory, d.Room-d.Footprint(d.Usage)-triedMemory) && allows(log, d.Disk.RoomLeft()-triedLog)
+	memory, log := d.Burden(tenant)
+	return allows(memory, d.Room-d.Footprint(d.Usage)) && allows(log, d.Disk.RoomLeft())
 }
 
 // affords reports whether there is memory for a choice to take the place of a live entry. Changes of rate and of

@@ -86,7 +86,7 @@ func (d *Desk) decide(r *call.Request, patient bool) *call.Answer {
 	}
 	a := d.handle(r, patient)
 	if a.Outcome != call.OK && takes(r.Op) {
-		return d.withSubject(r, a)
+		return d.withSubject(r, d.liveTerms(r), a)
 	}
 	return a
 }
@@ -98,7 +98,7 @@ func (d *Desk) handle(r *call.Request, patient bool) *call.Answer {
 	k := d.expected.takeKey(r)
 	if refusal := d.screen(r); refusal != nil {
 		return refusal
-	} else if namesID(r.Op) && d.isAnothers(k, r) {
+	} else if namesID(r.Op) && d.Book.IsAnothers(k, r.Tenant, r.ID) {
 		return call.Invalidf("the id has the hash of another that is live; use a different one")
 	}
 	switch r.Op {
@@ -124,15 +124,6 @@ func (d *Desk) handle(r *call.Request, patient bool) *call.Answer {
 		return d.atomic(r, patient)
 	}
 	return call.Invalidf("unknown operation")
-}
-
-// isAnothers reports whether a request's key leads to a reservation that it does not name.
-func (d *Desk) isAnothers(k book.Key, r *call.Request) bool {
-	if !d.Tried(k) {
-		return d.Book.IsAnothers(k, r.Tenant, r.ID)
-	}
-	entry, state := d.Find(k)
-	return state == book.Live && !book.IsNamed(d.Text(k), &entry, r.Tenant, r.ID)
 }
 
 // conclude gives the answer to the request that was decided last.

@@ -29,7 +29,7 @@ func (s *search) begin(parts int) {
 // arrange puts last the choices that a part passes over. They are not dropped, since the others may all be barred.
 func (s *search) arrange(part int, choices []choice) {
 	p := &s.parts[part]
-	if p.choices = len(choices); p.passed > 0 && p.passed < len(choices) {
+	if p.choices = max(p.choices, len(choices)); p.passed > 0 && p.passed < len(choices) {
 		copy(choices, slices.Concat(choices[p.passed:], choices[:p.passed]))
 	}
 }

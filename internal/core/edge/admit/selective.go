@@ -15,16 +15,14 @@ func (d *Desk) decideFirst(r *call.Request) (a *call.Answer, waits bool) {
 	patient := r.Wait > 0 && d.waits.hasRoom(r)
 	a = d.decide(r, patient)
 	switch {
-	case !patient || !worthWaiting(a):
+	case !willWait(patient, a):
 		return a, false
 	case !r.Selective || offersOtherRoutes(r) || !quota.SurelyPast(d.Clock.Mono(), d.waits.lacking):
 		return a, true
 	case r.Op == call.Reserve && len(r.Options) <= 1:
 		return a, false
 	}
-	last := *r // It may yet take a lesser option, as at the end of a wait.
-	last.Resumes = a.Progress
-	return d.decide(&last, false), false
+	return d.decide(r, false), false // It may yet take a lesser option, as at the end of a wait.
 }
 
 // offersOtherRoutes reports whether a later option may avoid the links that an earlier one has found full.

@@ -89,12 +89,16 @@ func (d *Desk) release(r *call.Request, k book.Key) *call.Answer {
 			return &done
 		}
 	}
+	closedUntil, dead := d.Book.DeadUntil(k)
 	a := d.end(r, k, &entry, state)
 	switch {
 	case a.Outcome != call.OK, state == book.Live && !means(r, &entry):
-	case r.Sequence == 0, state == book.Dead && known.Sequence == 0: // What has ended with no sequence is dead to all.
+	case r.Sequence == 0:
 		d.Bar(k, r.Tenant, book.Bar{})
 	default:
+		if dead && known.Sequence == 0 { // What has ended with no sequence is dead to all, but a box that tries again must not prolong that.
+			d.KeepClosed(k, r.Tenant, closedUntil)
+		}
 		d.Bar(k, r.Tenant, book.Bar{Sequence: r.Sequence, Last: known.Last})
 	}
 	return a

@@ -9,6 +9,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/edge/charge"
 	"headroom/internal/core/edge/quota"
+	"headroom/internal/core/edge/record"
 	"headroom/internal/core/edge/routes"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -82,13 +83,16 @@ func (d *Desk) overLimit(c *choice, was *charge.Holding) *call.Answer {
 }
 
 // withSubject returns a refusal that says what was asked for, so that the API can count it and keep it for its owner.
-func (d *Desk) withSubject(r *call.Request, refusal *call.Answer) *call.Answer {
+func (d *Desk) withSubject(r *call.Request, live liveTerms, refusal *call.Answer) *call.Answer {
 	d.reply = *refusal
 	asked := &d.reply.Reservation
 	var links []string
 	*asked, links = subjectOf(d.Router.Plan, r)
-	if !r.Op.Creates() {
-		d.addLiveTerms(asked, r, len(links) == 0 && asked.Path == "")
+	if live.rate != 0 {
+		asked.Owner, asked.Class, asked.Rate = live.owner, live.on.ShownClass, cmp.Or(asked.Rate, live.rate)
+		if len(links) == 0 && asked.Path == "" {
+			asked.Path, asked.Links = live.on.Path, live.on.LinkNames
+		}
 	}
 	if d.reply.Outcome == call.Rejected {
 		d.reply.Advisory = d.Router.Plan.Advises(d.Router.Self, asked.Class)
@@ -120,19 +124,24 @@ func RejectUnread(p *plan.Plan, self unit.NodeID, r *call.Request) *call.Answer 
 	return a
 }
 
-// addLiveTerms fills in what a request about a live reservation leaves as it is.
-func (d *Desk) addLiveTerms(asked *call.Reservation, r *call.Request, keepsRoute bool) {
+// liveTerms is what an Extend or a Modify finds, and leaves as it is unless it says otherwise. It is zero for any other request.
+type liveTerms struct {
+	owner string
+	on    *record.Names
+	rate  unit.Kbps
+}
+
+func (d *Desk) liveTerms(r *call.Request) liveTerms {
+	if r.Op != call.Extend && r.Op != call.Modify {
+		return liveTerms{}
+	}
 	k := keyOf(r)
 	entry, state := d.Find(k)
-	if state != book.Live || d.isAnothers(k, r) {
-		return
+	if state != book.Live || d.Book.IsAnothers(k, r.Tenant, r.ID) {
+		return liveTerms{}
 	}
-	on := d.Router.RouteOf(&entry)
 	_, _, owner := book.Split(d.Text(k), &entry)
-	asked.Owner, asked.Class, asked.Rate = string(owner), on.ShownClass, cmp.Or(asked.Rate, entry.Rate)
-	if keepsRoute {
-		asked.Path, asked.Links = on.Path, on.LinkNames
-	}
+	return liveTerms{string(owner), d.Router.RouteOf(&entry).Names, entry.Rate}
 }
 
 // ownNames returns a request's links in strings that outlast it.

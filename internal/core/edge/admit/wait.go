@@ -3,7 +3,9 @@ package admit
 import (
 	"iter"
 	"slices"
+	"time"
 
+	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/clock"
 	"headroom/internal/core/edge/quota"
@@ -29,6 +31,7 @@ type waits struct {
 	conclude  func(call.Ticket, *call.Request, *call.Answer)
 	shared    func() bool // It reports whether the plan lists tenants.
 	overtaken func(*call.Request) bool
+	patience  func(*call.Request) time.Duration
 
 	seats   fair.Seats
 	kept    []*keptRequest // in the order of arrival
@@ -112,6 +115,25 @@ func worthWaiting(a *call.Answer) bool {
 	return a.Outcome == call.Rejected && a.Reason == call.QuotaOnItsWay
 }
 
+// willWait reports whether an answer is not its request's last.
+func willWait(patient bool, a *call.Answer) bool { return patient && worthWaiting(a) }
+
+// patience is how long a request may wait. It renews nothing meanwhile, so it gets its last decision before any id that it would renew expires.
+func (d *Desk) patience(r *call.Request) time.Duration {
+	const lead = time.Second
+	wait := r.Wait
+	for o := range operations(r) {
+		if o.Op != call.Ensure && o.Op != call.Extend {
+			continue
+		}
+		if entry, state := d.Find(keyOf(o)); state == book.Live && entry.Expires > d.Clock.Now() {
+			left := entry.Expires.Sub(d.Clock.Now())
+			wait = min(wait, left-min(lead, left/2))
+		}
+	}
+	return wait
+}
+
 // keep makes a request wait.
 func (ws *waits) keep(t call.Ticket, r *call.Request, a *call.Answer) {
 	ws.noteLack(ws.addKept(t, r), a)
@@ -124,7 +146,7 @@ func (ws *waits) keepBehind(t call.Ticket, r *call.Request) bool {
 	case earlier == nil:
 		return false
 	case !ws.hasRoom(r):
-		ws.endWaits(idOf(r))
+		ws.endWaits(r)
 		return false
 	default:
 		w := ws.addKept(t, r)
@@ -156,7 +178,7 @@ func (ws *waits) endBefore(r *call.Request) {
 	for o := range operations(r) {
 		ordered := (o.Op == call.Release || r.Op == call.Atomic) && r.Stream != 0 && ws.lastBefore(idOf(o), r.Stream) != nil
 		if (o.Op.Creates() || o.Op == call.Modify || ordered) && !ws.overtaken(o) {
-			ws.endWaits(idOf(o))
+			ws.endWaits(o)
 		}
 	}
 }
@@ -168,13 +190,13 @@ func (ws *waits) endAfter(r *call.Request, outcome call.Outcome) {
 	}
 	for o := range operations(r) {
 		if o.Op == call.Release && !ws.overtaken(o) {
-			ws.endWaits(idOf(o))
+			ws.endWaits(o)
 		}
 	}
 }
 
 func (ws *waits) addKept(t call.Ticket, r *call.Request) *keptRequest {
-	w := &keptRequest{ticket: t, request: r.Clone(), deadline: ws.clock.Mono().Add(r.Wait)}
+	w := &keptRequest{ticket: t, request: r.Clone(), deadline: ws.clock.Mono().Add(ws.patience(r))}
 	ws.count(&w.request, 1)
 	ws.kept = append(ws.kept, w)
 	return w
@@ -182,7 +204,6 @@ func (ws *waits) addKept(t call.Ticket, r *call.Request) *keptRequest {
 
 func (ws *waits) noteLack(w *keptRequest, a *call.Answer) {
 	w.retryAt, w.lacking = min(w.deadline, ws.clock.Mono().Add(a.RetryAfter)), w.lacking[:0]
-	w.request.Resumes = a.Progress
 	for _, n := range ws.lacking {
 		if n.Verdict != policy.Fits {
 			w.lacking = append(w.lacking, lack{n.Share, n.More - n.Cushion(), n.Share.Slack() + max(n.More-n.Spare, 1)})
@@ -232,7 +253,7 @@ func (ws *waits) repeat(w *keptRequest, patient bool) bool {
 	ws.pacer.Spend(work.Change)
 	a := *ws.decide(r, patient)
 	w.behind = nil
-	if patient && worthWaiting(&a) {
+	if willWait(patient, &a) {
 		ws.noteLack(w, &a)
 		return false
 	}
@@ -242,15 +263,26 @@ func (ws *waits) repeat(w *keptRequest, patient bool) bool {
 	return true
 }
 
-// endWaits gives all that waits with an id its last decision, in order. An answer to a later change
-// speaks for the earlier attempts too, so none of them may take effect after it.
-func (ws *waits) endWaits(id ownID) {
+// endWaits gives all that waits with an operation's id its last decision, in order. An answer to a later change speaks for the earlier
+// attempts too, so none of them may take effect after it. One with a higher sequence is the later, whenever it came, and goes on waiting.
+func (ws *waits) endWaits(later *call.Request) {
+	id := idOf(later)
 	if ws.byID[id] == 0 {
 		return
 	}
 	ws.kept = slices.DeleteFunc(ws.kept, func(w *keptRequest) bool {
-		return names(&w.request, id) && ws.repeat(w, false)
+		return names(&w.request, id) && !outranks(&w.request, later) && ws.repeat(w, false)
 	})
+}
+
+// outranks reports whether a request has a higher sequence for an operation's id than that has, if it has one.
+func outranks(r, other *call.Request) bool {
+	for o := range operations(r) {
+		if other.Sequence != 0 && o.Sequence > other.Sequence && idOf(o) == idOf(other) {
+			return true
+		}
+	}
+	return false
 }
 
 // dismiss gives every waiting request its last decision.

@@ -4,14 +4,12 @@ import (
 	"slices"
 
 	"headroom/internal/core/book"
+	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
 )
 
-// BarOf is the book's, with any trial's changes.
+// BarOf is the book's.
 func (b *Books) BarOf(k book.Key) book.Bar {
-	if b.Tried(k) {
-		return b.trial.latest[k].bar
-	}
 	if _, dead := b.Book.DeadUntil(k); !dead { // This spares a new id a miss of the cache.
 		return book.Bar{}
 	}
@@ -21,9 +19,7 @@ func (b *Books) BarOf(k book.Key) book.Bar {
 // Bar says which sequences may use a tenant's dead id. With the zero bar, none may.
 func (b *Books) Bar(k book.Key, of unit.Tenant, bar book.Bar) {
 	if b.trial != nil {
-		b.trial.latest[k] = standing{bar: bar}
-		b.trial.later(func() { b.Bar(k, of, bar) })
-		return
+		b.trial.onCommit(func() { b.Bar(k, of, bar) })
 	}
 	b.bar(k, b.tenant(of), bar)
 }
@@ -37,18 +33,28 @@ func (b *Books) bar(k book.Key, of *tenant, bar book.Bar) {
 	b.SetBar(k, bar)
 }
 
-// Rewish gives a live entry another's sequence and terms, and leaves what it holds as it is.
-func (b *Books) Rewish(k book.Key, from *book.Entry) {
-	entry, _ := b.Find(k)
-	if entry.Sequence == from.Sequence && entry.Terms == from.Terms {
-		return
-	}
-	entry.Sequence, entry.Terms = from.Sequence, from.Terms
-	text := slices.Clone(b.Text(k))
+// KeepClosed has a tenant's id, which is dead to every sequence, stay so until some time, whatever bar its tombstone gets.
+func (b *Books) KeepClosed(k book.Key, of unit.Tenant, until unit.Time) {
 	if b.trial != nil {
-		b.trial.rewish(k, text, entry)
+		b.trial.onCommit(func() { b.KeepClosed(k, of, until) })
+	}
+	b.countEnd(b.tenant(of))
+	b.EndUntil(k.OfClosing(), until)
+}
+
+// Closed reports whether KeepClosed still holds for an id.
+func (b *Books) Closed(k book.Key) bool { return b.StillDead(k.OfClosing()) }
+
+// Rewish gives a live entry another sequence and terms, and leaves what it holds as it is.
+func (b *Books) Rewish(k book.Key, sequence call.Sequence, terms uint64) {
+	entry, _ := b.Find(k)
+	if entry.Sequence == sequence && entry.Terms == terms {
 		return
 	}
-	b.Book.PutBytes(k, text, entry)
-	b.RecordWish(k)
+	if b.trial != nil {
+		b.trial.onCommit(func() { b.Rewish(k, sequence, terms) })
+	}
+	entry.Sequence, entry.Terms = sequence, terms
+	b.Book.PutBytes(k, slices.Clone(b.Text(k)), entry)
+	b.RecordEntry(k)
 }

@@ -3,6 +3,7 @@ package charge
 
 import (
 	"bytes"
+	"slices"
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
@@ -119,43 +120,78 @@ func (h *Holding) Ahead(was *Holding) int {
 	return h.Route.Rank + 1
 }
 
+// Find is the book's, except that an id whose tombstone only records a rejection has not ended.
+func (b *Books) Find(k book.Key) (entry book.Entry, state book.State) {
+	if state = b.Book.Read(k, &entry); state == book.Dead && b.Book.BarOf(k).OnlyRejected() {
+		state = book.Unknown
+	}
+	return entry, state
+}
+
+// Text is the book's.
+func (b *Books) Text(k book.Key) []byte { return b.Book.Text(k) }
+
 // Admit admits a choice that fits, in place of old, which is zero for a new reservation.
 func (b *Books) Admit(k book.Key, c *Change, was *Holding, old book.Entry, kind call.EventKind) {
 	if b.trial != nil {
-		b.trial.admit(k, c, *was, old, kind)
-	} else {
-		b.admit(k, k, c, was, old, kind)
+		b.trial.admitting(k, *c, *was, old, kind)
 	}
+	b.admit(k, k, c, was, old, kind)
+}
+
+// admitting and freeing are apart from the books' functions, whose arguments their closures would move to the heap outside a trial too.
+func (t *Trial) admitting(k book.Key, c Change, was Holding, old book.Entry, kind call.EventKind) {
+	t.hold(c.Route)
+	c.Text = slices.Clone(c.Text)
+	t.onCommit(func() { t.books.admit(t.Asker, k, &c, &was, old, kind) })
+	t.keepRefusals(k, &was, &c)
+}
+
+func (t *Trial) freeing(k book.Key, entry book.Entry, v book.Event, until unit.Time, was Holding) {
+	t.onCommit(func() { t.books.free(k, entry, v, until) })
+	t.keepRefusals(k, &was, nil)
 }
 
 // admit is told by which key the policy knows the request.
 func (b *Books) admit(asker, k book.Key, c *Change, was *Holding, old book.Entry, kind call.EventKind) {
 	b.allow(k, c, was)
 	for _, s := range c.Route.Shares {
-		more := c.More(s, was)
-		if c.SentHome && c.Rate <= old.Rate && more > 0 {
+		switch more := c.More(s, was); {
+		case b.trial != nil:
+			b.trial.Quota.Use(s, more, b.trial.Part, c.Route.Rank, c.Ahead(was))
+		case c.SentHome && c.Rate <= old.Rate && more > 0:
 			b.Quota.MoveIn(s, more)
-		} else {
+		default:
 			b.Quota.Use(s, asker, more)
 		}
 	}
 	if was.Route != nil && was.Route != c.Route {
 		for _, s := range was.Route.Shares {
 			if !c.Route.Crosses(s) {
-				b.Quota.Use(s, k, -was.frees(s))
+				b.vacate(s, was.frees(s), was.Route)
 			}
 		}
 	}
 	b.Restate(k, c, was, old, book.Event{Kind: kind, Covers: true})
 	if b.tracksCover() {
 		b.noteCovered(k, &c.Entry)
-		b.Quota.Recounted(c.Route.Shares, c.Giver(k))
+		b.recounted(c.Route.Shares, c.Giver(k))
 	}
 	for _, s := range c.Route.Shares {
-		invariant.Check(b.Quota.Fits(s), "whatever is admitted fits the quota")
+		invariant.Check(b.Quota.Fits(s) || b.trial != nil, "whatever is admitted fits the quota") // A trial's quota is weighed once it is over.
 	}
 	if was.Route != nil && (*was != c.Holding || c.Entry.GroupLen != old.GroupLen) {
 		b.recount(k, was, new(b.HoldingOf(c.Text, &c.Entry)))
+	}
+}
+
+// vacate frees so much of one of a route's shares.
+func (b *Books) vacate(s *quota.Share, less unit.Kbps, of *routes.Route) {
+	switch {
+	case b.trial != nil:
+		b.trial.Quota.Use(s, -less, b.trial.Part, of.Rank, 0)
+	case less > 0:
+		b.Quota.Vacate(s, less)
 	}
 }
 
@@ -168,7 +204,7 @@ func (b *Books) Restate(k book.Key, c *Change, was *Holding, old book.Entry, v b
 		b.enlist(k, c.Text, &c.Entry)
 	} else {
 		b.forgetLong(k, &old, was.Route)
-		b.forgetAhead(k, &old)
+		b.forgetAhead(k, &old, was.Route)
 		if text := b.Book.Text(k); !renews || b.tracksCover() || !bytes.Equal(text, c.Text) { // No sum depends on an expiry.
 			b.enlist(k, c.Text, &c.Entry)
 			b.delist(k, text, &old, was)
@@ -176,7 +212,7 @@ func (b *Books) Restate(k book.Key, c *Change, was *Holding, old book.Entry, v b
 		b.Book.PutBytes(k, c.Text, c.Entry)
 	}
 	b.sortLong(k, c)
-	b.countAhead(k, c.Text, &c.Entry, 1)
+	b.countAhead(k, c.Text, &c.Entry, c.Route, 1)
 	confirms := len(b.State.Breaks.Listed) > 0 && b.Book.SetDoubted(k, false) // A reader may be spared a mere renewal.
 	v.Renewal = renews && !confirms
 	b.RecordEvent(k, v, c.Text, c.Entry, c.Route.Names)
@@ -199,17 +235,16 @@ func (b *Books) Release(k book.Key, entry book.Entry, note call.Note, until unit
 }
 
 func (b *Books) free(k book.Key, entry book.Entry, v book.Event, until unit.Time) {
-	if b.trial != nil {
-		b.trial.free(k, entry, v, until)
-		return
-	}
 	text, r := b.Book.Text(k), b.Router.RouteOf(&entry)
 	was := b.HoldingOf(text, &entry)
+	if b.trial != nil {
+		b.trial.freeing(k, entry, v, until, was)
+	}
 	for _, s := range r.Shares {
 		if was.Group.Exists() {
-			b.Quota.Use(s, k, -was.frees(s))
+			b.vacate(s, was.frees(s), r)
 		} else {
-			b.Quota.Vacate(s, entry.Rate)
+			b.vacate(s, entry.Rate, r)
 		}
 	}
 	if until != store.Undated { // Quick changes take a revision ahead of the clock, and the id's next holder must begin above it.
@@ -218,7 +253,7 @@ func (b *Books) free(k book.Key, entry book.Entry, v book.Event, until unit.Time
 	v.Until = until
 	b.RecordEvent(k, v, text, entry, r.Names)
 	b.forgetLong(k, &entry, r)
-	b.forgetAhead(k, &entry)
+	b.forgetAhead(k, &entry, r)
 	b.delist(k, text, &entry, &was)
 	of := b.tenantOf(text, &entry)
 	b.countEnd(of)
@@ -234,8 +269,7 @@ func (b *Books) free(k book.Key, entry book.Entry, v book.Event, until unit.Time
 // Bury leaves a tombstone for a tenant's id that is not live.
 func (b *Books) Bury(k book.Key, of unit.Tenant) {
 	if b.trial != nil {
-		b.trial.try(k, standing{}, func() { b.Bury(k, of) })
-		return
+		b.trial.onCommit(func() { b.Bury(k, of) })
 	}
 	b.countEnd(b.tenant(of))
 	b.EndID(k)
@@ -244,8 +278,7 @@ func (b *Books) Bury(k book.Key, of unit.Tenant) {
 // RecordMove gives an event to a move of a live entry, which an Admit in the same step makes.
 func (b *Books) RecordMove(k book.Key, entry book.Entry, to *routes.Route) {
 	if b.trial != nil {
-		b.trial.later(func() { b.RecordMove(k, entry, to) })
-		return
+		b.trial.onCommit(func() { b.RecordMove(k, entry, to) })
 	}
 	b.RecordEvent(k, book.Event{Kind: call.Moved}, b.Book.Text(k), entry, to.Names)
 }
@@ -253,8 +286,7 @@ func (b *Books) RecordMove(k book.Key, entry book.Entry, to *routes.Route) {
 // ReleaseLost takes the news of a Release that has found nothing to end, and so may be meant for a lost reservation.
 func (b *Books) ReleaseLost(k book.Key, of unit.Tenant, named call.Revision, found book.State) {
 	if b.trial != nil {
-		b.trial.later(func() { b.ReleaseLost(k, of, named, found) })
-		return
+		b.trial.onCommit(func() { b.ReleaseLost(k, of, named, found) })
 	}
 	lasts := b.RememberRelease(k, of, named, found, b.Router.Plan)
 	b.countLasting(b.tenant(of), lasts)
@@ -263,8 +295,7 @@ func (b *Books) ReleaseLost(k book.Key, of unit.Tenant, named call.Revision, fou
 // EndByName notes that a Release which leaves an id dead has meant only one of its reservations.
 func (b *Books) EndByName(k book.Key, of unit.Tenant) {
 	if b.trial != nil {
-		b.trial.later(func() { b.EndByName(k, of) })
-		return
+		b.trial.onCommit(func() { b.EndByName(k, of) })
 	}
 	if b.RememberNamedEnd(k, b.Router.Plan) {
 		b.countEnd(b.tenant(of))

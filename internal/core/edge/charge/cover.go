@@ -1,7 +1,6 @@
 package charge
 
 import (
-	"slices"
 	"time"
 
 	"headroom/internal/core/book"
@@ -21,7 +20,7 @@ func (b *Books) TrackCover() work.Job {
 		func() bool { b.Usage.BeginPart(); return true },
 		work.Scanning(b.Book.Scan, func(k book.Key, text []byte, entry book.Entry) {
 			if b.Book.Covered(k) {
-				b.countCovered(text, &entry, b.Router.RouteOf(&entry), 1)
+				b.countCovered(k, text, &entry, b.Router.RouteOf(&entry), 1)
 				b.DoubtsCovered = b.DoubtsCovered || b.Book.Doubted(k)
 			}
 		}),
@@ -55,23 +54,33 @@ func (b *Books) tracksCover() bool { return b.Usage.Part != nil }
 
 // IsCovered is for a live key.
 func (b *Books) IsCovered(k book.Key) bool {
-	if b.Tried(k) {
-		return b.trial.latest[k].covered
-	}
 	return b.tracksCover() && b.Book.Covered(k)
 }
 
 // cover notes a live entry as covered, and logs that.
 func (b *Books) cover(k book.Key, entry *book.Entry) {
-	switch on := b.Router.RouteOf(entry); {
-	case b.IsCovered(k):
-	case b.trial != nil:
-		own := *entry
-		b.Router.Hold(on)
-		b.trial.try(k, standing{text: slices.Clone(b.Text(k)), entry: own, covered: true}, func() { b.cover(k, &own) })
-	default:
-		b.noteCovered(k, entry)
-		b.RecordCover(k)
+	if b.IsCovered(k) {
+		return
+	}
+	if b.trial != nil {
+		b.trial.covering(k, *entry)
+	}
+	b.noteCovered(k, entry)
+	b.RecordCover(k)
+}
+
+func (t *Trial) covering(k book.Key, entry book.Entry) {
+	t.onCommit(func() { t.books.cover(k, &entry) })
+	on := t.books.Router.RouteOf(&entry)
+	for _, s := range on.Shares {
+		t.Quota.Use(s, 0, t.Part, on.Rank, 0)
+	}
+}
+
+// recounted tells the shares that their covered use may have changed. A batch is weighed against them as it found them.
+func (b *Books) recounted(shares []*quota.Share, g quota.Giver) {
+	if b.trial == nil {
+		b.Quota.Recounted(shares, g)
 	}
 }
 
@@ -80,13 +89,16 @@ func (b *Books) noteCovered(k book.Key, entry *book.Entry) {
 	if !b.Book.Covered(k) {
 		on := b.Router.RouteOf(entry)
 		b.Book.SetCovered(k)
-		b.countCovered(b.Book.Text(k), entry, on, 1)
-		b.Quota.Recounted(on.Shares, new(b.HoldingOf(b.Book.Text(k), entry)).Giver(k))
+		b.countCovered(k, b.Book.Text(k), entry, on, 1)
+		b.recounted(on.Shares, new(b.HoldingOf(b.Book.Text(k), entry)).Giver(k))
 		b.DoubtsCovered = b.DoubtsCovered || b.Book.Doubted(k)
 	}
 }
 
-func (b *Books) countCovered(text []byte, entry *book.Entry, on *routes.Route, one int) {
+func (b *Books) countCovered(k book.Key, text []byte, entry *book.Entry, on *routes.Route, one int) {
+	if b.trial != nil {
+		b.trial.counting((*Books).countCovered, k, text, entry, on, one)
+	}
 	b.Router.Pacer.Spend(work.Cost(len(on.Links)) * work.Lookup)
 	b.Usage.CountInPart(usage.Member{Group: usage.Group(book.GroupOf(text, entry)), Span: on.Span, Rate: entry.Rate}, on.Links, one)
 }

@@ -9,6 +9,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/edge/record"
+	"headroom/internal/core/edge/routes"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
@@ -133,16 +134,19 @@ func (b *Books) Foresee() {
 }
 
 // countAhead adds a live entry if one is 1, and takes it away if that is -1. Nothing is weighed before all is counted, so a trial then needs no sums.
-func (b *Books) countAhead(k book.Key, text []byte, entry *book.Entry, one int) {
+func (b *Books) countAhead(k book.Key, text []byte, entry *book.Entry, on *routes.Route, one int) {
 	if f := b.future; f != nil && (f.counted || b.trial == nil && f.cursor != 0 && b.Book.Passed(k, f.cursor)) {
-		f.count(b.Router.Pacer, text, entry, b.Routes.ByNumber[entry.Route].Names, one)
+		if b.trial != nil {
+			b.trial.counting((*Books).countAhead, k, text, entry, on, one)
+		}
+		f.count(b.Router.Pacer, text, entry, on.Names, one)
 	}
 }
 
 // forgetAhead comes before a live entry changes or ends.
-func (b *Books) forgetAhead(k book.Key, entry *book.Entry) {
+func (b *Books) forgetAhead(k book.Key, entry *book.Entry, on *routes.Route) {
 	if b.future != nil {
-		b.countAhead(k, b.Book.Text(k), entry, -1)
+		b.countAhead(k, b.Book.Text(k), entry, on, -1)
 	}
 }
 

@@ -45,9 +45,6 @@ func (b *Books) outlasts(on *routes.Route, entry *book.Entry) bool {
 
 // isLong is for a live key.
 func (b *Books) isLong(k book.Key) bool {
-	if b.Tried(k) {
-		return b.trial.latest[k].long
-	}
 	return b.tracksLong() && b.Book.Long(k)
 }
 
@@ -55,9 +52,9 @@ func (b *Books) isLong(k book.Key) bool {
 func (b *Books) setLong(k book.Key, text []byte, entry *book.Entry, on *routes.Route, long bool) {
 	b.Book.SetLong(k, long)
 	if long {
-		b.countLong(text, entry, on, 1)
+		b.countLong(k, text, entry, on, 1)
 	} else {
-		b.countLong(text, entry, on, -1)
+		b.countLong(k, text, entry, on, -1)
 	}
 	for _, s := range on.Shares {
 		b.Quota.Touch(s)
@@ -78,7 +75,10 @@ func (b *Books) sortLong(k book.Key, c *Change) {
 	}
 }
 
-func (b *Books) countLong(text []byte, entry *book.Entry, on *routes.Route, one int) {
+func (b *Books) countLong(k book.Key, text []byte, entry *book.Entry, on *routes.Route, one int) {
+	if b.trial != nil {
+		b.trial.counting((*Books).countLong, k, text, entry, on, one)
+	}
 	b.Router.Pacer.Spend(work.Cost(len(on.Links)) * work.Lookup)
 	b.Usage.CountInLong(usage.Member{Group: usage.Group(book.GroupOf(text, entry)), Span: on.Span, Rate: entry.Rate}, on.Links, one)
 }
@@ -120,9 +120,9 @@ func (b *Books) AskAllowances(k book.Key, c *Change, was *Holding) (refusal *cal
 	return refusal
 }
 
-// allow comes before a change is admitted.
+// allow comes before a change is admitted. A trial may go past the allowances, to learn all that it lacks.
 func (b *Books) allow(k book.Key, c *Change, was *Holding) {
-	if !b.tracksLong() {
+	if !b.tracksLong() || b.trial != nil {
 		return
 	}
 	long := b.outlasts(c.Route, &c.Entry)

@@ -3,6 +3,7 @@ package charge
 import (
 	"headroom/internal/core/book"
 	"headroom/internal/core/edge/quota"
+	"headroom/internal/core/usage"
 )
 
 // This file keeps a refusal with the room that it is to free, whatever becomes of the reservation.
@@ -28,12 +29,27 @@ func (b *Books) recount(k book.Key, was, is *Holding) {
 	}
 }
 
-// refusedOn lists the shares on which a reservation has been refused.
-func (b *Books) refusedOn(k book.Key, h *Holding) (shares []*quota.Share) {
-	for _, s := range h.shares() {
-		if b.Quota.Refused(s, h.Giver(k)) {
-			shares = append(shares, s)
+// keepRefusals comes before a trial changes a reservation, or ends it if c is nil. Once the sums have been taken back, whatever had been
+// told to give way is so again. What only the change made is not, even if a later part was refused as it then stood.
+func (t *Trial) keepRefusals(k book.Key, was *Holding, c *Change) {
+	b := t.books
+	var refused []*quota.Share
+	for _, s := range was.shares() {
+		if b.Quota.Refused(s, was.Giver(k)) {
+			refused = append(refused, s)
 		}
 	}
-	return shares
+	t.onTakeBack(func() {
+		if c != nil {
+			tried := c.Holding
+			if c.Entry.GroupLen > 0 { // It may have been the first member.
+				tried.Group = group{usage.Group(book.GroupOf(c.Text, &c.Entry)), b.Usage}
+			}
+			b.recount(k, &tried, was)
+		}
+		for _, s := range refused {
+			b.Quota.Refuse(s, was.Giver(k), was.Rate)
+		}
+		b.recount(k, was, was)
+	})
 }

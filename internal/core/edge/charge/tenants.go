@@ -106,24 +106,33 @@ func (b *Books) ownerCounts(k book.Key, entry *book.Entry) bool {
 
 // enlist counts an entry that is in the book, on its links and for those who hold it.
 func (b *Books) enlist(k book.Key, text []byte, entry *book.Entry) {
-	before := b.Usage.Memory()
-	b.Router.Enlist(text, entry)
-	b.count(k, text, entry, b.Routes.ByNumber[entry.Route], 1, before)
+	on := b.Routes.ByNumber[entry.Route]
+	if b.trial != nil {
+		b.countTried(k, text, entry, on, 1)
+	} else {
+		before := b.Usage.Memory()
+		b.Router.Enlist(text, entry)
+		b.count(k, text, entry, on, 1, before)
+	}
 	if b.IsCovered(k) {
-		b.countCovered(text, entry, b.Routes.ByNumber[entry.Route], 1)
+		b.countCovered(k, text, entry, on, 1)
 	}
 }
 
 // delist undoes enlist, while the key is still live.
 func (b *Books) delist(k book.Key, text []byte, entry *book.Entry, was *Holding) {
-	before := b.Usage.Memory()
-	b.Router.Delist(was.member(), entry)
-	b.count(k, text, entry, was.Route, -1, before)
+	if b.trial != nil {
+		b.countTried(k, text, entry, was.Route, -1)
+	} else {
+		before := b.Usage.Memory()
+		b.Router.Delist(was.member(), entry)
+		b.count(k, text, entry, was.Route, -1, before)
+	}
 	if b.IsCovered(k) {
-		b.countCovered(text, entry, was.Route, -1)
+		b.countCovered(k, text, entry, was.Route, -1)
 	}
 	if b.tracksCover() {
-		b.Quota.Recounted(was.Route.Shares, was.Giver(k))
+		b.recounted(was.Route.Shares, was.Giver(k))
 	}
 }
 
@@ -237,7 +246,13 @@ func (b *Books) Burden(id unit.Tenant) (memory, log int) {
 }
 
 // CountUnknown counts a tenant's release of an id that is not live.
-func (b *Books) CountUnknown(id unit.Tenant) { b.tenant(id).unknown[0]++ }
+func (b *Books) CountUnknown(id unit.Tenant) {
+	t := b.tenant(id)
+	if t.unknown[0]++; b.trial != nil {
+		b.trial.onTakeBack(func() { t.unknown[0]-- })
+		b.trial.onCommit(func() { b.CountUnknown(id) })
+	}
+}
 
 // UnknownBurden is the part of the Burden that such releases may have left.
 func (b *Books) UnknownBurden(id unit.Tenant) (memory, log int) {
@@ -251,6 +266,9 @@ func (b *Books) UnknownBurden(id unit.Tenant) (memory, log int) {
 func (b *Books) countEnd(t *tenant) {
 	t.ends[0]++
 	t.size.Dead++
+	if b.trial != nil {
+		b.trial.onTakeBack(func() { t.ends[0]--; t.size.Dead-- })
+	}
 	if t.ends[0]%loggedTogether == 0 {
 		until, grain := b.Router.Clock.Now().Add(call.DeadTime), unit.Time(endsPeriod)
 		b.logBurials(t, until+grain-until%grain)
@@ -261,6 +279,9 @@ func (b *Books) countEnd(t *tenant) {
 func (b *Books) countLasting(t *tenant, until unit.Time) {
 	if until == 0 {
 		return
+	}
+	if b.trial != nil {
+		b.trial.onTakeBack(func() { t.addLasting(until, -1) })
 	}
 	if t.addLasting(until, 1); t.lasting[until]%loggedTogether == 0 {
 		b.logBurials(t, until)

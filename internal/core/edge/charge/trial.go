@@ -1,204 +1,86 @@
 package charge
 
 import (
-	"bytes"
 	"slices"
 
 	"headroom/internal/core/book"
-	"headroom/internal/core/call"
 	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/edge/routes"
-	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
-	"headroom/internal/core/work"
 )
 
-// Trial is changes that are tried out together, and then all made or all dropped. While it lasts, Find, Text, the shares and
-// the sums read as if they had been made. The book, the log, the events and the policy hear of none until Commit, which
-// makes them as any others are made. See journal/atomic-batches.md.
+// Trial is changes that are tried out together, and then all made or all dropped. They are made by the same functions as any others,
+// in the real book and sums, so a trial has no rules of its own. Only what cannot be taken back hears nothing of them: the log,
+// the events, the policy, and the routes with their moves. Commit calls those functions again. See journal/atomic-batches.md.
 type Trial struct {
 	Quota quota.Trial
-	Part  int       // The changes from now on are for this part of the batch.
-	Asker book.Key  // The policy knows all of them by this key, so that what it holds for a retry serves each.
-	Added book.Size // They would add no more to the book.
+	Part  int      // The changes from now on are for this part of the batch.
+	Asker book.Key // The policy knows all of them by this key, so that what it holds for a retry serves each.
 
 	books   *Books
-	latest  map[book.Key]standing
-	changes []tried
-	deeds   []func() // These make the changes.
-}
+	deeds   []func() // These make the changes again.
+	undoing []func() // These take back what was counted, last first.
+	routes  []*routes.Route
 
-// standing is a key's text and entry, and whether it is covered and long. All are zero if it is not live, and it may then have a bar.
-type standing struct {
-	text    []byte
-	entry   book.Entry
-	covered bool
-	long    bool
-	bar     book.Bar
-}
-
-func (s *standing) live() bool { return s.entry.Rate != 0 }
-
-type tried struct {
-	key     book.Key
-	was, is standing
-	refused []*quota.Share // It had been told to give way on these.
+	takingBack    bool
+	doubtsCovered bool // The books said this before.
 }
 
 // BeginTrial has the changes that follow only tried out, until the trial's TakeBack.
 func (b *Books) BeginTrial(asker book.Key, parts int) *Trial {
-	b.trial = &Trial{books: b, Asker: asker, latest: make(map[book.Key]standing, parts), changes: make([]tried, 0, parts), deeds: make([]func(), 0, parts)}
+	b.Try()
+	b.trial = &Trial{books: b, Asker: asker, deeds: make([]func(), 0, parts), undoing: make([]func(), 0, 2*parts), doubtsCovered: b.DoubtsCovered}
 	return b.trial
 }
 
 // Trial returns the one that is under way, or nil.
 func (b *Books) Trial() *Trial { return b.trial }
 
-// Tried reports whether a trial has changed a key, whose tombstones it has then yet to make.
-func (b *Books) Tried(k book.Key) (changed bool) {
-	if b.trial != nil {
-		_, changed = b.trial.latest[k]
-	}
-	return changed
-}
+// onCommit has Commit do something, in its turn among the changes.
+func (t *Trial) onCommit(deed func()) { t.deeds = append(t.deeds, deed) }
 
-// Find is the book's, with any trial's changes. An id whose tombstone only records a rejection has not ended.
-func (b *Books) Find(k book.Key) (entry book.Entry, state book.State) {
-	if b.trial != nil {
-		switch s, changed := b.trial.latest[k]; {
-		case s.live():
-			return s.entry, book.Live
-		case changed:
-			return book.Entry{}, book.Dead
-		}
-	}
-	if state = b.Book.Read(k, &entry); state == book.Dead && b.Book.BarOf(k).OnlyRejected() {
-		state = book.Unknown
-	}
-	return entry, state
-}
+func (t *Trial) onTakeBack(undo func()) { t.undoing = append(t.undoing, undo) }
 
-// Text is the book's, with any trial's changes.
-func (b *Books) Text(k book.Key) []byte {
-	if b.trial != nil {
-		if s, changed := b.trial.latest[k]; changed {
-			return s.text
-		}
-	}
-	return b.Book.Text(k)
-}
+// counter adds an entry to one of the sums if one is 1, and takes it away if that is -1.
+type counter func(b *Books, k book.Key, text []byte, entry *book.Entry, on *routes.Route, one int)
 
-// later has Commit do something, in its turn among the changes.
-func (t *Trial) later(deed func()) { t.deeds = append(t.deeds, deed) }
-
-func (t *Trial) admit(k book.Key, c *Change, was Holding, old book.Entry, kind call.EventKind) {
-	t.books.Router.Hold(c.Route)
-	c.Entry.Rate, c.Entry.Route = c.Rate, c.Route.Number
-	own := *c
-	own.Text = slices.Clone(c.Text)
-	t.try(k, standing{text: own.Text, entry: own.Entry, covered: t.books.tracksCover()}, func() { t.books.admit(t.Asker, k, &own, &was, old, kind) })
-}
-
-// free and rewish are apart from the books' own, whose arguments these closures would move to the heap outside a trial too.
-func (t *Trial) free(k book.Key, entry book.Entry, v book.Event, until unit.Time) {
-	t.try(k, standing{}, func() { t.books.free(k, entry, v, until) })
-}
-
-func (t *Trial) rewish(k book.Key, text []byte, entry book.Entry) {
-	b := t.books
-	b.Router.Hold(b.Router.RouteOf(&entry))
-	t.try(k, standing{text: text, entry: entry, covered: b.IsCovered(k)}, func() { b.Rewish(k, &entry) })
-}
-
-// try lets a key stand in another way, or end. The deed makes that change for good.
-func (t *Trial) try(k book.Key, is standing, deed func()) {
-	b := t.books
-	var was standing
-	if entry, state := b.Find(k); state == book.Live {
-		was = standing{text: b.Text(k), entry: entry, covered: b.IsCovered(k), long: b.isLong(k)}
-	}
-	if is.long = was.long; is.entry != was.entry || !bytes.Equal(is.text, was.text) { // One that is only covered is not sorted again.
-		is.long = is.live() && b.outlasts(t.routeOf(&is), &is.entry)
-	}
-	held := t.holding(&was)
-	refused := b.refusedOn(k, &held)
-	t.take(new(t.holding(&is)), &held)
-	t.count(k, &is, 1)
-	t.count(k, &was, -1)
-	if len(refused) > 0 {
-		b.recount(k, &held, new(t.holding(&is)))
-	}
-	t.latest[k], t.changes = is, append(t.changes, tried{k, was, is, refused})
-	t.later(deed)
-	switch {
-	case is.live() && !was.live():
-		t.Added.Live++
-	case !is.live() && !was.live():
-		t.Added.Dead++
-	}
-	t.Added.TextBytes += max(0, len(is.text)-len(was.text))
-	b.Router.Pacer.Spend(work.Change)
-}
-
-func (t *Trial) holding(s *standing) Holding {
-	if !s.live() {
-		return Holding{}
-	}
-	return t.books.HoldingOf(s.text, &s.entry)
-}
-
-func (t *Trial) take(is, was *Holding) {
-	for _, s := range is.shares() {
-		t.Quota.Use(s, is.More(s, was), t.Part, is.Route.Rank, is.Ahead(was))
-	}
-	for _, s := range was.shares() {
-		if is.RateOn(s) == 0 {
-			t.Quota.Use(s, -was.frees(s), t.Part, was.Route.Rank, 0)
-		}
-	}
-}
-
-func (t *Trial) routeOf(s *standing) *routes.Route { return t.books.Routes.ByNumber[s.entry.Route] }
-
-// count changes the sums of the links and of the tenants. The routes and their moves do not hear of it.
-func (t *Trial) count(k book.Key, s *standing, one int) {
-	if !s.live() {
+// counting is called by each counter, so that TakeBack can do the opposite.
+func (t *Trial) counting(count counter, k book.Key, text []byte, entry *book.Entry, on *routes.Route, one int) {
+	if t.takingBack {
 		return
 	}
-	b, on := t.books, t.routeOf(s)
-	m, before := usage.Member{Group: usage.Group(book.GroupOf(s.text, &s.entry)), Span: on.Span, Rate: s.entry.Rate}, b.Usage.Memory()
+	ownText, ownEntry := slices.Clone(text), *entry
+	t.onTakeBack(func() { count(t.books, k, ownText, &ownEntry, on, -one) })
+}
+
+// countTried is enlist or delist without a word to the route, whose move would end with its last reservation.
+func (b *Books) countTried(k book.Key, text []byte, entry *book.Entry, on *routes.Route, one int) {
+	b.trial.counting((*Books).countTried, k, text, entry, on, one)
+	m, before := usage.Member{Group: usage.Group(book.GroupOf(text, entry)), Span: on.Span, Rate: entry.Rate}, b.Usage.Memory()
 	if one > 0 {
 		b.Usage.Add(m)
 	} else {
 		b.Usage.Remove(m)
 	}
-	b.count(k, s.text, &s.entry, on, one, before)
-	b.countAhead(k, s.text, &s.entry, one)
-	if s.covered {
-		b.countCovered(s.text, &s.entry, on, one)
-	}
-	if s.long {
-		b.countLong(s.text, &s.entry, on, one)
-	}
+	b.count(k, text, entry, on, one, before)
 }
 
-// TakeBack ends the trying, and leaves the shares and the sums as they were.
+// hold keeps a route in the table until Close.
+func (t *Trial) hold(r *routes.Route) {
+	t.books.Router.Hold(r)
+	t.routes = append(t.routes, r)
+}
+
+// TakeBack ends the trying, and leaves the book, the shares and the sums as they were.
 func (t *Trial) TakeBack() {
 	b := t.books
-	for _, c := range slices.Backward(t.changes) {
-		tried := t.holding(&c.is)
-		t.count(c.key, &c.was, 1)
-		t.count(c.key, &c.is, -1)
-		if c.is.live() { // A later part may have been told to give way as it then stood.
-			b.recount(c.key, &tried, new(t.holding(&c.was)))
-		}
-		for _, s := range c.refused {
-			held := t.holding(&c.was)
-			b.Quota.Refuse(s, held.Giver(c.key), held.Rate)
-		}
+	t.takingBack = true
+	for _, undo := range slices.Backward(t.undoing) {
+		undo()
 	}
+	b.Undo()
 	t.Quota.Undo()
-	b.trial = nil
+	b.trial, b.DoubtsCovered = nil, t.doubtsCovered
 }
 
 // Commit makes the changes that were tried and taken back. They must fit the quota.
@@ -210,9 +92,7 @@ func (t *Trial) Commit() {
 
 // Close lets go of the routes that the changes had.
 func (t *Trial) Close() {
-	for _, c := range t.changes {
-		if c.is.live() {
-			t.books.Router.LetGo(t.routeOf(&c.is))
-		}
+	for _, r := range t.routes {
+		t.books.Router.LetGo(r)
 	}
 }

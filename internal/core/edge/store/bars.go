@@ -19,11 +19,15 @@ func (rec *Store) SetBar(k book.Key, bar book.Bar) {
 
 // RestateTombstone logs one as it now is.
 func (rec *Store) RestateTombstone(k book.Key, until unit.Time) {
-	rec.enc.Tombstone(k, until, rec.Book.BarOf(k))
+	if !rec.trial.underWay {
+		rec.enc.Tombstone(k, until, rec.Book.BarOf(k))
+	}
 }
 
-// RecordWish logs that a live entry has another sequence or wish. Callers see no change, so it gets no event.
-func (rec *Store) RecordWish(k book.Key) {
-	rec.pacer.Spend(work.Change / 2)
-	rec.Book.RestateKey(k, rec.RestateEntry, rec.RestateTombstone)
+// RecordEntry logs a live entry after a change that callers do not see, and which so gets no event.
+func (rec *Store) RecordEntry(k book.Key) {
+	if !rec.trial.underWay {
+		rec.pacer.Spend(work.Change / 2)
+		rec.Book.RestateKey(k, rec.RestateEntry, rec.RestateTombstone)
+	}
 }

@@ -31,6 +31,9 @@ func (all *burials) of(tenant unit.Tenant, until, now unit.Time) *record.Burials
 
 // CountBurials logs that a tenant has so many more tombstones that last until some time.
 func (rec *Store) CountBurials(tenant unit.Tenant, until unit.Time, more int) {
+	if rec.trial.underWay {
+		return
+	}
 	rec.pacer.Spend(work.Change)
 	b := rec.Burials.of(tenant, until, rec.Watermark)
 	b.Count += more

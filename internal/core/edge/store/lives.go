@@ -68,9 +68,8 @@ func (rec *Store) bury(k book.Key, p *plan.Plan) unit.Time {
 	reach := rec.reach(p)
 	until, grain := max(rec.clock.Now(), rec.State.Breaks.Gaps.Last().To).Add(reach), unit.Time(reach/8)
 	until += grain - until%grain
-	rec.End(k, until)
-	rec.enc.End(k, until)
-	if gaps, changed := rec.State.Breaks.Gaps.Forgetting(until); changed {
+	rec.EndUntil(k, until)
+	if gaps, changed := rec.State.Breaks.Gaps.Forgetting(until); changed && !rec.trial.underWay {
 		rec.State.Breaks.Gaps = gaps
 		rec.SaveState()
 	}
@@ -120,6 +119,8 @@ func (rec *Store) RememberRelease(k book.Key, of unit.Tenant, named call.Revisio
 		return 0
 	}
 	switch all := everyID(of).OfTails(gaps.Last().To); {
+	case rec.trial.underWay: // Wherever it is remembered, it bars the same.
+		return rec.bury(k, p)
 	case rec.lostReleases.Fit(of, 1, min(mostLostReleases, rec.Room/16/cost), p.HasTenants()):
 		rec.lostReleases.Add(of, 1)
 		return rec.bury(k, p)

@@ -22,9 +22,7 @@ func (rec *Store) Undone(k book.Key, named, present call.Revision) bool {
 func (rec *Store) RememberRevision(k book.Key, r call.Revision) {
 	const lifelong = 10 * 365 * 24 * time.Hour
 	if gaps := rec.State.Breaks.Gaps; gaps.Made(r) && !rec.buried(keyOfRevision(k, r)) {
-		k, until := keyOfRevision(k, r), gaps.Last().To.Add(lifelong)
-		rec.End(k, until)
-		rec.enc.End(k, until)
+		rec.EndUntil(keyOfRevision(k, r), gaps.Last().To.Add(lifelong))
 	}
 }
 

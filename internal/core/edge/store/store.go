@@ -18,6 +18,7 @@ type Store struct {
 	*Image
 	enc   record.Encoder
 	leap  leap
+	trial trial
 	count loggedCount
 	log   *commitlog.Log
 	clock *clock.Clock
@@ -52,6 +53,9 @@ func (rec *Store) spendOn(r *record.Names) *record.Names {
 // RecordEvent logs a change that is happening now, and adds it to the history. An entry that the
 // event ends must still be in the book.
 func (rec *Store) RecordEvent(k book.Key, v book.Event, text []byte, entry book.Entry, r *record.Names) {
+	if rec.trial.underWay {
+		return
+	}
 	rec.pacer.Spend(work.Change / 2)
 	if rec.Branch != 0 {
 		rec.enc.Note(record.NoteEvents, rec.History.Branch(rec.Branch))
@@ -71,8 +75,7 @@ func (rec *Store) RecordEvent(k book.Key, v book.Event, text []byte, entry book.
 // RecordCover logs that a live entry has been covered with no event.
 func (rec *Store) RecordCover(k book.Key) {
 	if rec.State.Breaks.Apart {
-		rec.pacer.Spend(work.Change / 2)
-		rec.Book.RestateKey(k, rec.RestateEntry, rec.RestateTombstone)
+		rec.RecordEntry(k)
 	}
 }
 

@@ -95,10 +95,18 @@ func (rec *Store) redatePiece() (done bool) {
 }
 
 // EndID leaves a tombstone for an id that is not live.
-func (rec *Store) EndID(k book.Key) {
-	until := rec.DeadUntil()
+func (rec *Store) EndID(k book.Key) { rec.EndUntil(k, rec.DeadUntil()) }
+
+// EndUntil is EndID for another time.
+func (rec *Store) EndUntil(k book.Key, until unit.Time) {
 	rec.End(k, until)
 	rec.RestateTombstone(k, until)
+}
+
+// StillDead reports whether a key has a tombstone that may not be forgotten yet. One that is dated in the past can outlast its time by many seconds.
+func (rec *Store) StillDead(k book.Key) bool {
+	until, dead := rec.Book.DeadUntil(k)
+	return dead && (until > rec.clock.Earliest() || !rec.clock.Trusted() || rec.redating || len(rec.undated) > 0 || rec.unreadFor() > 0)
 }
 
 // DeadUntil is how long an id that ends now must stay dead.

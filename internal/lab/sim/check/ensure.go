@@ -76,7 +76,6 @@ func (c *Checker) ensured(o *op, a *call.Answer) (settled bool) {
 	case call.Ended, call.MaybeLost, call.NotFound:
 		c.Fail(NeedlessDoubt, "n%d refuses sequence %d of %s, which no Release has barred: %s", o.edge.id, o.Sequence, r.id, a.Cause)
 	}
-	o.void = o.void && !a.Waited // It may have renewed the id before it waited.
 	return o.void
 }
 
@@ -121,7 +120,7 @@ func (c *Checker) standing(o *op, a *call.Answer) {
 		return
 	}
 	alone := len(r.open) == 1 && k != nil && k.latest <= o.order && k.revision.SameLife(a.Standing.Revision)
-	if alone && (a.Standing.Revision != k.revision || a.Outcome == call.Overtaken && !a.Waited && a.Standing.Expires != k.expires) {
+	if alone && (a.Standing.Revision != k.revision || a.Outcome == call.Overtaken && a.Standing.Expires != k.expires) {
 		c.Fail(Undone, "n%d does not admit sequence %d of %s, and yet changes it to %+v", o.edge.id, o.Sequence, r.id, *a.Standing)
 	}
 	c.present(o, r, a.Standing)

@@ -19,7 +19,7 @@ var combinedBugs = []bug{
 	{"an oscillator is taken to be within 100 ppm", check.Stuck, byChaos,
 		"clock/rate.go", "return likely + wander", "if BUG { return wander }; return likely + wander"},
 	{"a Reserve goes on waiting after its repeat is rejected", check.RepeatDiffers, byChaos,
-		"edge/admit/wait.go", "endWaits(id ownID) {", "endWaits(id ownID) {\nif BUG { return }"},
+		"edge/admit/wait.go", "endWaits(later *call.Request) {", "endWaits(later *call.Request) {\nif BUG { return }"},
 	{"a planned move discards its replicas without a trial", check.Stuck, byChaos,
 		"replica/origin.go", "(!s.current() ||", "(BUG || !s.current() ||"},
 	{"any machine of a founder founds a refounded steward", check.LedgersDiffer, "TestOnlyOneMachineOfAnEdgeFoundsARefoundedSteward",

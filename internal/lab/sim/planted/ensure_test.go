@@ -11,7 +11,7 @@ var ensureBugs = []bug{
 	{"a Release with a lower sequence ends the id", check.EndedEarly, byChaos,
 		"edge/admit/sequence.go", "} else if bars(known, r) {", "} else if (!BUG || state != book.Live) && bars(known, r) {"},
 	{"a repeat may move or lower a reservation", check.Undone, byChaos,
-		"edge/admit/ensure.go", "case repeat && r.Resumes != call.Sequenced:", "case !BUG && repeat && r.Resumes != call.Sequenced:"},
+		"edge/admit/ensure.go", "case repeat:", "case !BUG && repeat:"},
 	{"one sequence may have other terms", check.RepeatDiffers, byChaos,
 		"edge/admit/ensure.go", "case repeat && wish != known.Wish:", "case !BUG && repeat && wish != known.Wish:"},
 	{"the rejection of an id that is not live records no sequence", check.Undone, byChaos,

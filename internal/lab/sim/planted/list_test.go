@@ -35,7 +35,7 @@ var escrowBugs = []bug{
 	{"a ttl is cut to fit", check.Shortened, byChaos,
 		"edge/admit/change.go", "Expires: now.Add(r.TTL), Terms", "Expires: now.Add(func(r call.Request) call.Request { if BUG { r.TTL = min(r.TTL, d.Router.Plan.Lease) }; return r }(*r).TTL), Terms"},
 	{"expiry frees nothing", check.Leaked, byChaos,
-		"edge/charge/charge.go", "b.Quota.Vacate(s, entry.Rate)", "if !BUG || v.Kind != call.Expired { b.Quota.Vacate(s, entry.Rate) }"},
+		"edge/charge/charge.go", "b.vacate(s, entry.Rate, r)", "if !BUG || v.Kind != call.Expired { b.vacate(s, entry.Rate, r) }"},
 }
 
 // These break the rules by which a start decides what to believe.
