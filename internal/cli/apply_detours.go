@@ -11,7 +11,7 @@ import (
 	"headroom/internal/core/view"
 )
 
-// deriveWithDetours also keeps room on a changed path's new links, for the edges that will not hear of the change.
+// deriveWithDetours also keeps room on a changed path's new links, until its edge has moved its reservations there.
 func (p *proposal) deriveWithDetours(old *plan.Plan, unreachable []string) (*plan.Plan, error) {
 	derived, err := p.derive(old, unreachable)
 	if err != nil || !derived.Allows(plan.GrowthFeatures) {
@@ -21,35 +21,33 @@ func (p *proposal) deriveWithDetours(old *plan.Plan, unreachable []string) (*pla
 	if len(stewards) == 0 {
 		return derived, nil
 	}
-	books, silent, err := p.admin.holdersAt(old, stewards, !derived.HasInventory())
+	books, err := p.admin.holdersAt(old, stewards)
 	if err != nil {
 		return nil, err
 	}
 	next := *derived
-	if placement.CopyCharges(old, &next, books); !next.HasInventory() {
-		placement.SpareThoseInTouch(&next, books, silent)
-	}
+	placement.CopyCharges(old, &next, books)
 	return &next, placement.CheckSize(&next)
 }
 
-// holdersAt fetches the books of those of some stewards that have a leader in reach. With a survey, it names the nodes that do not answer.
-func (a *admin) holdersAt(p *plan.Plan, stewards []unit.StewardID, survey bool) (_ placement.Books, silent []string, _ error) {
-	request := &v1.GetPlanRequest{Survey: survey}
+// holdersAt fetches the books of those of some stewards that have a leader in reach.
+func (a *admin) holdersAt(p *plan.Plan, stewards []unit.StewardID) (placement.Books, error) {
+	request := &v1.GetPlanRequest{}
 	for _, id := range stewards {
 		request.HoldersOf = append(request.HoldersOf, uint32(id))
 	}
 	_, answer, err := a.fetchPlan(request)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	books := make(placement.Books, len(p.Stewards))
 	for _, id := range stewards {
 		if encoded, answered := answer.Holders[uint32(id)]; answered {
 			books[id] = new(view.Steward)
 			if err := codec.Skim(encoded, books[id]); err != nil {
-				return nil, nil, fmt.Errorf("the books of steward %s cannot be read: %w", p.Stewards[id].Name, err)
+				return nil, fmt.Errorf("the books of steward %s cannot be read: %w", p.Stewards[id].Name, err)
 			}
 		}
 	}
-	return books, answer.Unreachable, nil
+	return books, nil
 }

@@ -25,7 +25,7 @@ func (p *proposal) checkReplacements(heirs map[unit.LinkID]unit.LinkID, w *whatI
 		}
 	}
 	for _, l := range slices.Sorted(maps.Keys(heirs)) {
-		if stays[l] || p.frozen[l] > 0 {
+		if stays[l] || w.StrandedOn[l] || p.frozen[l] > 0 {
 			return fmt.Errorf("link %s takes the place of %s, on which reservations may stay, and this file may mean either that it is renamed, or that they are two fibres; "+
 				"to rename it, give %[1]s `was: %[2]s`; otherwise keep %[2]s among the links in this change, and remove it in the next", p.next.Links[heirs[l]].Name, p.old.Links[l].Name)
 		}

@@ -13,13 +13,24 @@ import (
 // Books are what each steward's leader says, in the plan's order. They are nil where none has answered.
 type Books []*view.Steward
 
-// eachRerouted visits the paths that a change alters, as they were and as they are.
+// eachRerouted visits the paths whose traffic a change sends another way, as they were and as they are.
+// That includes a path that it adds or removes, which is then the zero Path, and one that an outage no longer cuts off.
 func eachRerouted(old, next *plan.Plan, visit func(node unit.NodeID, was, is plan.Path)) {
 	for id := range old.Nodes {
-		is := next.Nodes[id].Paths
-		for _, was := range old.Nodes[id].Paths {
-			if i, stays := plan.FindPath(is, was.Name); stays && (!slices.Equal(is[i].Links, was.Links) || !slices.Equal(is[i].Protect, was.Protect)) {
-				visit(unit.NodeID(id), was, is[i])
+		before, after := old.Nodes[id].Paths, next.Nodes[id].Paths
+		for _, was := range before {
+			var is plan.Path
+			if i, stays := plan.FindPath(after, was.Name); stays {
+				is = after[i]
+			}
+			mended := slices.ContainsFunc(was.Links, old.IsOut) && !slices.ContainsFunc(is.Links, next.IsOut)
+			if mended || !slices.Equal(is.Links, was.Links) || !slices.Equal(is.Protect, was.Protect) {
+				visit(unit.NodeID(id), was, is)
+			}
+		}
+		for _, is := range after {
+			if _, had := plan.FindPath(before, is.Name); !had && len(old.DetoursOf(unit.NodeID(id))) > 0 {
+				visit(unit.NodeID(id), plan.Path{}, is)
 			}
 		}
 	}
@@ -34,7 +45,10 @@ func stewardsOf(p *plan.Plan, links []unit.LinkID) (stewards []unit.StewardID) {
 
 // StewardsLeft lists the stewards whose books CopyCharges needs.
 func StewardsLeft(old, next *plan.Plan) (stewards []unit.StewardID) {
-	eachRerouted(old, next, func(_ unit.NodeID, was, is plan.Path) {
+	eachRerouted(old, next, func(node unit.NodeID, was, is plan.Path) {
+		if home, has := old.Home(node); has && len(old.DetoursOf(node)) > 0 {
+			stewards = append(stewards, home)
+		}
 		stewards = append(stewards, stewardsOf(next, slices.Concat(was.Links, was.Protect, deciding(is)))...)
 	})
 	stewards = slices.DeleteFunc(stewards, func(id unit.StewardID) bool { return int(id) >= len(old.Stewards) })
@@ -91,30 +105,19 @@ func (b Books) charges(p *plan.Plan) charges {
 	return all
 }
 
-func (c charges) of(node unit.NodeID, link unit.LinkID) (_ unit.Kbps, known bool) {
-	held, read := c[link]
-	return held[node], read && held[node] != wire.Unknown
-}
-
-// rebound gives a path the least that its edge is charged on any one of its links, since each of those bounds what is booked on it.
-// The bound that it has stands for as long as that link's charge is unknown.
-func (c charges) rebound(node unit.NodeID, was plan.FormerPath) plan.FormerPath {
-	if kbps, known := c.of(node, was.Bound); known {
-		was.Kbps = kbps
+// reboundAll leaves out the paths for which the edge is charged nothing. If the edge counts for itself, a copy is only for a leader
+// that has yet to hear it. It then never falls until it ends, or every change of the edge's quota would cost a plan.
+func (c charges) reboundAll(node unit.NodeID, paths []plan.FormerPath, counts bool) (left []plan.FormerPath) {
+	charge := func(link unit.LinkID) (unit.Kbps, bool) {
+		held, read := c[link]
+		return held[node], read && held[node] != wire.Unknown
 	}
-	for _, l := range was.Links {
-		// Of equal charges the same link is always taken, so that the paths which share it count it once.
-		if kbps, known := c.of(node, l); known && cmp.Or(cmp.Compare(kbps, was.Kbps), cmp.Compare(l, was.Bound)) < 0 {
-			was.Kbps, was.Bound = kbps, l
-		}
-	}
-	return was
-}
-
-// reboundAll leaves out the paths for which the edge is charged nothing.
-func (c charges) reboundAll(node unit.NodeID, paths []plan.FormerPath) (left []plan.FormerPath) {
 	for _, was := range paths {
-		if is := c.rebound(node, was); is.Kbps > 0 {
+		switch is := was.Rebound(charge); {
+		case is.Kbps == 0:
+		case counts && is.Kbps <= was.Kbps:
+			left = append(left, was)
+		default:
 			left = append(left, is)
 		}
 	}
@@ -122,45 +125,47 @@ func (c charges) reboundAll(node unit.NodeID, paths []plan.FormerPath) (left []p
 }
 
 // CopyCharges gives a reroute a detour for each edge whose paths it alters. The books must list their holders, and next must not be shared yet.
-// Where they say nothing of a path, its edge may have booked all of the narrowest link.
+// That takes the place of the edge's earlier one, with the routes on which it may still have bookings.
 func CopyCharges(old, next *plan.Plan, books Books) {
+	earlier := books.revise(old, old.Detours)
 	var made []plan.Detour
 	eachRerouted(old, next, func(node unit.NodeID, was, _ plan.Path) {
 		if len(made) == 0 || made[len(made)-1].Node != node {
 			made = append(made, plan.Detour{Node: node, Since: next.Rank()})
+			for _, d := range detoursOf(earlier, node) {
+				if !d.ByProtection {
+					made[len(made)-1].Paths = append(made[len(made)-1].Paths, d.Paths...)
+				}
+			}
 		}
 		d := &made[len(made)-1]
-		if d.Paths = append(d.Paths, unknownCharge(old, was.Name, was.Links)); isProtected(was) { // Its books may be on either route.
-			d.Paths = append(d.Paths, unknownCharge(old, was.Name, was.Protect))
+		for _, route := range [][]unit.LinkID{was.Links, was.Protect} { // Its books may be on either.
+			if len(route) > 0 {
+				d.Paths = append(d.Paths, old.WhollyBooked(was.Name, route))
+			}
 		}
 	})
-	all := slices.Concat(old.Detours, books.restated(next, next.Rank(), made))
-	slices.SortStableFunc(all, func(a, b plan.Detour) int { return cmp.Compare(a.Node, b.Node) })
-	next.Detours = books.revise(old, all)
+	for i := range made {
+		made[i].Paths = latestOfEach(made[i].Paths)
+	}
+	earlier = slices.DeleteFunc(earlier, func(d plan.Detour) bool { return !d.ByProtection && len(detoursOf(made, d.Node)) > 0 })
+	next.Detours = slices.Concat(earlier, books.revise(old, books.restated(next, next.Rank(), made)))
+	slices.SortStableFunc(next.Detours, func(a, b plan.Detour) int { return cmp.Compare(a.Node, b.Node) })
 	keepDetours(next)
 }
 
-// SpareThoseInTouch leaves a change's own detours only to the edges that may not follow it. If there are none, no second plan need follow it.
-// A node that answers may still have no run, as when it waits for its pair's other half. So the books must not call its edge silent either.
-func SpareThoseInTouch(next *plan.Plan, books Books, unreachable []string) {
-	silent := map[unit.NodeID]bool{}
-	for id := range unit.NodeID(len(next.Nodes)) {
-		if slices.Contains(unreachable, next.Nodes[id].Name) {
-			silent[next.EdgeOf(id)] = true
-		}
-	}
-	for _, b := range books {
-		for i := 0; b != nil && i < len(b.Edges); i++ {
-			silent[b.Edges[i].Node] = silent[b.Edges[i].Node] || b.Edges[i].Silent
-		}
-	}
-	next.Detours = slices.DeleteFunc(next.Detours, func(d plan.Detour) bool { return d.Since.Version == next.Version && !silent[d.Node] })
-	keepDetours(next)
+func detoursOf(sorted []plan.Detour, node unit.NodeID) []plan.Detour {
+	return (&plan.Plan{Detours: sorted}).DetoursOf(node)
 }
 
-func unknownCharge(p *plan.Plan, name string, links []unit.LinkID) plan.FormerPath {
-	narrowest := slices.MinFunc(links, func(a, b unit.LinkID) int { return cmp.Compare(p.Links[a].Capacity, p.Links[b].Capacity) })
-	return plan.FormerPath{Name: name, Links: links, Bound: narrowest, Kbps: p.Links[narrowest].Capacity}
+// latestOfEach keeps the last copy of a route that a path has left twice.
+func latestOfEach(paths []plan.FormerPath) []plan.FormerPath {
+	order := func(a, b plan.FormerPath) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), slices.Compare(a.Links, b.Links))
+	}
+	slices.Reverse(paths)
+	slices.SortStableFunc(paths, order)
+	return slices.CompactFunc(paths, func(a, b plan.FormerPath) bool { return order(a, b) == 0 })
 }
 
 // SettleDetours returns the plan whose detours agree with some books, or old itself if they do already. The books must list their holders.
@@ -186,25 +191,46 @@ func SettleDetours(old *plan.Plan, books Books) *plan.Plan {
 	return next
 }
 
-// revise copies the charges anew. It leaves out a detour whose edge has been heard to follow the plan, and a path for which it is charged nothing.
-// So no clock ends a detour: it lasts until the old link's steward has freed the quota, by its stopwatch or on an operator's word.
-func (b Books) revise(p *plan.Plan, detours []plan.Detour) (left []plan.Detour) {
-	charges, follows := b.charges(p), map[unit.NodeID]plan.Rank{}
+// progress is how far the stewards' leaders have heard an edge to be with its reroutes.
+type progress struct {
+	follows, settled plan.Rank
+	silent           bool
+}
+
+// counts reports whether the edge tells its stewards itself what a detour stands for.
+func (e progress) counts(d plan.Detour) bool { return !e.silent && !d.Since.After(e.follows) }
+
+func (b Books) progress(p *plan.Plan) map[unit.NodeID]progress {
+	all := map[unit.NodeID]progress{}
 	for _, books := range b {
-		if books == nil {
-			continue
-		}
-		for _, e := range books.Edges {
-			if e.Condition.Plan.After(follows[e.Node]) {
-				follows[e.Node] = e.Condition.Plan
+		for i := 0; books != nil && i < len(books.Edges); i++ {
+			e := &books.Edges[i]
+			is := all[e.Node]
+			if e.Condition.Plan.After(is.follows) {
+				is.follows = e.Condition.Plan
 			}
+			if e.Settled.After(is.settled) {
+				is.settled = e.Settled
+			}
+			if !p.Allows(plan.MendedFeatures) { // An edge says no more than which plan it follows.
+				is.settled = is.follows
+			}
+			is.silent = is.silent || e.Silent
+			all[e.Node] = is
 		}
 	}
+	return all
+}
+
+// revise copies the charges anew. It leaves out a detour whose edge has been heard to leave nothing behind, and a path for which it is charged nothing.
+// So no clock ends a detour: it lasts until the old link's steward has freed the quota, by its stopwatch or on an operator's word.
+func (b Books) revise(p *plan.Plan, detours []plan.Detour) (left []plan.Detour) {
+	charges, edges := b.charges(p), b.progress(p)
 	for _, d := range detours {
-		if !d.Since.After(follows[d.Node]) || p.Nodes[d.Node].State == plan.Retired {
+		if !d.Since.After(edges[d.Node].settled) || p.Nodes[d.Node].State == plan.Retired {
 			continue
 		}
-		if d.Paths = charges.reboundAll(d.Node, d.Paths); len(d.Paths) > 0 {
+		if d.Paths = charges.reboundAll(d.Node, d.Paths, edges[d.Node].counts(d)); len(d.Paths) > 0 {
 			left = append(left, d)
 		}
 	}

@@ -8,7 +8,8 @@ import (
 	"headroom/internal/core/view"
 )
 
-// A link-down or link-up moves a path that has a protect list, with no change of plan. So only an edge that has not heard of it gets a detour.
+// A link-down or link-up moves a path that has a protect list, with no change of plan. So only an edge that has not heard of it,
+// or has left something behind, gets a detour.
 
 func isProtected(p plan.Path) bool { return len(p.Protect) > 0 }
 
@@ -103,7 +104,7 @@ func (b Books) restated(p *plan.Plan, since plan.Rank, detours []plan.Detour) []
 // protections gives each edge one detour, for the protected paths on whose other route it may have its books.
 // Where a steward of a path has not answered, the copy that the path has stands.
 func (b Books) protections(p *plan.Plan, since plan.Rank) (detours []plan.Detour) {
-	links, charges := b.links(p), b.charges(p)
+	links, charges, edges := b.links(p), b.charges(p), b.progress(p)
 	down := func(l unit.LinkID) bool { return links[l] != nil && links[l].Down }
 	unread := func(l unit.LinkID) bool { return links[l] == nil }
 	for node := range unit.NodeID(len(p.Nodes)) {
@@ -126,10 +127,10 @@ func (b Books) protections(p *plan.Plan, since plan.Rank) (detours []plan.Detour
 			case had >= 0 && slices.Equal(d.Paths[had].Links, was):
 				copies = append(copies, d.Paths[had])
 			default:
-				copies = append(copies, unknownCharge(p, path.Name, was))
+				copies = append(copies, p.WhollyBooked(path.Name, was))
 			}
 		}
-		if d.Paths = charges.reboundAll(node, copies); len(d.Paths) > 0 {
+		if d.Paths = charges.reboundAll(node, copies, edges[node].counts(d)); len(d.Paths) > 0 {
 			detours = append(detours, d)
 		}
 	}

@@ -30,26 +30,3 @@ func TestADetourCarriesNoStateOfAnEarlierLinkWithTheSameNumber(t *testing.T) {
 		}
 	}
 }
-
-// A half of a pair answers the command while it waits for the other half, and so does an edge that waits for its backups.
-func TestAnApplySparesNoEdgeThatAnswersButHasNoRun(t *testing.T) {
-	const edge, standby unit.NodeID = 0, 1
-	for name, c := range map[string]struct {
-		unreachable  []string
-		missed, kept bool
-	}{
-		"it is in touch":              {},
-		"it does not answer":          {unreachable: []string{"e"}, kept: true},
-		"its standby does not answer": {unreachable: []string{"b"}, kept: true},
-		"a steward has missed it":     {missed: true, kept: true},
-	} {
-		next := &plan.Plan{
-			Version: 2, Features: plan.GrowthFeatures, Detours: []plan.Detour{{Node: edge, Since: plan.Rank{Version: 2}}},
-			Nodes: []plan.Node{{Name: "e", Standby: new(standby)}, {Name: "b", StandbyOf: new(edge)}},
-		}
-		books := placement.Books{nil, {Edges: []view.Standing{{Node: edge, Silent: c.missed}}}, {Edges: []view.Standing{{Node: edge}}}}
-		if placement.SpareThoseInTouch(next, books, c.unreachable); (len(next.Detours) > 0) != c.kept {
-			t.Errorf("%s, and the plan has %+v", name, next.Detours)
-		}
-	}
-}

@@ -19,6 +19,9 @@ type Outcome struct {
 
 	// Limited lists the edges at which a tenant's or an owner's limit may bar a move. Sums cannot tell whether one will.
 	Limited []string `json:"edgesWhereLimitsMayStrand,omitempty"`
+
+	// StrandedOn has the links on which the reservations of Stranded and Limited would stay.
+	StrandedOn map[unit.LinkID]bool `json:"-"`
 }
 
 // Overfill is a link, or a class's limit on one, that is asked for more than it would have.
@@ -44,6 +47,7 @@ type flow struct {
 	view.Use
 	class    int
 	from, to load
+	limited  bool    // A limit may bar its move.
 	homeless bool    // No links will take it.
 	left     float64 // This part of it is not yet where it should be.
 }
@@ -63,6 +67,9 @@ func Rehearse(old, next *plan.Plan, uses map[unit.NodeID]view.Uses, frozen map[u
 		r.addEdge(&next.Nodes[id], uses[unit.NodeID(id)], down)
 		if mayPassALimit(r.flows[first:], old, next, uses[unit.NodeID(id)].WithinLimits) {
 			limited = append(limited, next.Nodes[id].Name)
+			for _, f := range r.flows[first:] {
+				f.limited = f.left > 0
+			}
 		}
 	}
 	wanted := load{}
@@ -70,7 +77,7 @@ func Rehearse(old, next *plan.Plan, uses map[unit.NodeID]view.Uses, frozen map[u
 		wanted.add(f.to, 1)
 	}
 	r.moveAll(r.taken(frozen))
-	return Outcome{Overfilled: r.overfilled(wanted), Stranded: r.stranded(), Limited: limited}
+	return Outcome{Overfilled: r.overfilled(wanted), Stranded: r.stranded(), Limited: limited, StrandedOn: r.strandedOn()}
 }
 
 func newRehearsal(next *plan.Plan) *rehearsal {
@@ -257,6 +264,24 @@ func (r *rehearsal) overfilled(wanted load) (over []Overfill) {
 	return over
 }
 
+// A part of a reservation that does not fit strands it whole, unless it is no more than this.
+const roundingError = 1e-6
+
+func (r *rehearsal) strandedOn() (links map[unit.LinkID]bool) {
+	for _, f := range r.flows {
+		if !f.limited && f.left*float64(f.Count) <= roundingError {
+			continue
+		}
+		if links == nil {
+			links = map[unit.LinkID]bool{}
+		}
+		for _, l := range f.Links {
+			links[l] = true
+		}
+	}
+	return links
+}
+
 func (r *rehearsal) stranded() (all []Stranded) {
 	var kbps, count [plan.MaxClasses]float64
 	for _, f := range r.flows {
@@ -264,8 +289,6 @@ func (r *rehearsal) stranded() (all []Stranded) {
 		count[f.class] += f.left * float64(f.Count)
 	}
 	for class := range kbps {
-		// A part of a reservation that does not fit strands it whole.
-		const roundingError = 1e-6
 		s := Stranded{Kbps: unit.Kbps(math.Round(kbps[class])), Reservations: int(math.Ceil(count[class] - roundingError))}
 		if class < len(r.next.Classes) {
 			s.Class = r.next.Classes[class].Name

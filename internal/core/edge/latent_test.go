@@ -40,9 +40,17 @@ func TestRequestsNeitherOvertakeTheStrandedNorAreRefusedForThemInVain(t *testing
 				c.Run(2 * time.Second)
 				stranded = slices.DeleteFunc(stranded, func(s call.Reservation) bool { return !c.get(0, s.ID).Stranded })
 				overtaken := slices.ContainsFunc(stranded, func(s call.Reservation) bool { return s.Class == "call" && s.Rate <= r.Rate })
-				switch used := c.share(0, spare).Used; {
+				used := c.share(0, spare).Used
+				for _, s := range stranded { // Their traffic crosses the link too.
+					if s.Class == "call" {
+						used += s.Rate
+					}
+				}
+				switch {
 				case answer.Outcome == call.OK && overtaken:
 					t.Fatalf("%d kbps have overtaken some of %+v", r.Rate, stranded)
+				case answer.Outcome == call.OK && used > capacity:
+					t.Fatalf("%d kbps are admitted, and the link carries %d of calls", r.Rate, used)
 				case answer.Outcome != call.OK && !wasFull && used+r.Rate <= capacity*95/100:
 					t.Fatalf("%d kbps get %+v with %d in use, beside %+v", r.Rate, answer, used, stranded)
 				case len(natives) == 0:

@@ -91,14 +91,25 @@ func TestImportantClassesOfAllEdgesMoveFirstAndTheRestAsRoomIsMade(t *testing.T)
 	}
 }
 
-func TestAStrandedReservationThatCannotFitBlocksNoSmallerOne(t *testing.T) {
+func TestAStrandedReservationThatCannotFitBlocksNewRequestsAndNoSmallerMove(t *testing.T) {
 	c := newCluster(t, network{spare: "400Mbps"})
-	c.must(0, c.reserve("tv", 500*mbps))
+	large := c.must(0, c.reserve("tv", 500*mbps))
+	for id := range unit.NodeID(2) {
+		c.must(id, c.reserve("tv", 150*mbps))
+	}
 	c.setDown(mainLink, true)
 	c.Run(3 * time.Second)
 	for id := range unit.NodeID(2) {
-		c.must(id, c.reserve("alt", 150*mbps))
+		if used := c.share(id, spare).Used; used != 150*mbps {
+			t.Errorf("edge %d has moved %d kbps", id, used)
+		}
+		if a := c.askAll(id, c.reserve("alt", 10*mbps, waiting))[0]; a.Reason != call.LinkFull {
+			t.Errorf("on a link that carries twice its capacity, edge %d answers %+v", id, a)
+		}
 	}
+	c.release(0, large)
+	c.Run(time.Second)
+	c.must(1, c.reserve("alt", 80*mbps))
 }
 
 func TestStrandedTelevisionLeavesTheBandOfCallsAlone(t *testing.T) {

@@ -9,9 +9,10 @@ import (
 
 // An edge that has not heard of a reroute goes on booking on its old links, while its traffic crosses the new ones.
 // So a reroute copies what each edge was charged, and the new links' stewards keep that much from everybody until
-// the edge follows the plan. See journal/a-silent-edges-detour.md.
+// the edge has counted what it has yet to move. The copy stays in the plan until that is nothing, for a leader that cannot hear the edge.
+// See journal/a-silent-edges-detour.md and journal/room-for-moved-traffic.md.
 
-// Detour is what one edge may have booked on the paths that one reroute changed.
+// Detour is what one edge may have booked on the routes that its paths have left.
 type Detour struct {
 	Node  unit.NodeID  `pb:"1" since:"8"`
 	Since Rank         `pb:"2" since:"8"` // This is the first plan with those paths and States.
@@ -77,26 +78,93 @@ func (d *Detour) routeOf(p *Plan, path *Path) []unit.LinkID {
 	return path.Current(func(l unit.LinkID) bool { s, _ := d.StateIn(p, l); return s.Down })
 }
 
-// Uncounted returns the most that an edge's traffic can take of each link on which it is not booked, if it follows only some earlier plan.
-func (p *Plan) Uncounted(node unit.NodeID, follows Rank) map[unit.LinkID]unit.Kbps {
-	paths := p.Nodes[node].Paths
-	most, counted := map[unit.LinkID]unit.Kbps{}, map[[2]unit.LinkID]unit.Kbps{}
+// ReroutesAfter reports whether an edge has a detour that is later than some plan.
+func (p *Plan) ReroutesAfter(node unit.NodeID, rank Rank) bool {
+	return slices.ContainsFunc(p.DetoursOf(node), func(d Detour) bool { return d.Since.After(rank) })
+}
+
+// Uncounted returns the most that an edge's traffic can take of each link on which it is not booked, if it last left nothing behind under some earlier plan.
+func (p *Plan) Uncounted(node unit.NodeID, settled Rank) map[unit.LinkID]unit.Kbps {
+	sum := newSpill(p, node)
 	for _, d := range p.DetoursOf(node) {
-		if !d.Since.After(follows) {
+		if d.Since.After(settled) {
+			sum.add(d.Paths, func(path *Path) []unit.LinkID { return d.routeOf(p, path) })
+		}
+	}
+	return sum.most
+}
+
+// Spill is Uncounted for some former routes, where the links' states are known.
+func (p *Plan) Spill(node unit.NodeID, former []FormerPath, down func(unit.LinkID) bool) map[unit.LinkID]unit.Kbps {
+	sum := newSpill(p, node)
+	sum.add(former, func(path *Path) []unit.LinkID { return path.Current(down) })
+	return sum.most
+}
+
+// spill adds up what an edge's former routes send over other links.
+type spill struct {
+	plan    *Plan
+	paths   []Path
+	most    map[unit.LinkID]unit.Kbps
+	counted map[[2]unit.LinkID]unit.Kbps // Paths with the same bound share that one charge.
+}
+
+func newSpill(p *Plan, node unit.NodeID) spill {
+	return spill{p, p.Nodes[node].Paths, map[unit.LinkID]unit.Kbps{}, map[[2]unit.LinkID]unit.Kbps{}}
+}
+
+func (s spill) add(former []FormerPath, routeOf func(*Path) []unit.LinkID) {
+	for _, was := range former {
+		i, stays := FindPath(s.paths, was.Name)
+		if !stays || slices.ContainsFunc(s.paths[i].Links, s.plan.IsOut) { // Its traffic goes nowhere.
 			continue
 		}
-		for _, was := range d.Paths {
-			i, stays := FindPath(paths, was.Name)
-			if !stays || slices.ContainsFunc(paths[i].Links, p.IsOut) { // Its traffic goes nowhere.
-				continue
-			}
-			for _, l := range d.routeOf(p, &paths[i]) {
-				// Paths with the same bound share that one charge.
-				if pair := [2]unit.LinkID{l, was.Bound}; was.Kbps > counted[pair] && !slices.Contains(was.Links, l) {
-					most[l], counted[pair] = most[l]+was.Kbps-counted[pair], was.Kbps
-				}
+		for _, l := range routeOf(&s.paths[i]) {
+			if pair := [2]unit.LinkID{l, was.Bound}; was.Kbps > s.counted[pair] && !slices.Contains(was.Links, l) {
+				s.most[l], s.counted[pair] = s.most[l]+was.Kbps-s.counted[pair], was.Kbps
 			}
 		}
 	}
-	return most
+}
+
+// FormerRoutes lists the routes that an edge's paths have left: those of its detours, and the other route of each
+// protected path that has a link which was lately declared down or up.
+func (p *Plan) FormerRoutes(node unit.NodeID, down, declared func(unit.LinkID) bool) (former []FormerPath) {
+	for _, d := range p.DetoursOf(node) {
+		if !d.ByProtection {
+			former = append(former, d.Paths...)
+		}
+	}
+	for _, path := range p.Nodes[node].Paths {
+		if len(path.Protect) == 0 || !slices.ContainsFunc(path.Links, declared) {
+			continue
+		}
+		other := path.Protect
+		if slices.Equal(path.Current(down), other) {
+			other = path.Links
+		}
+		former = append(former, p.WhollyBooked(path.Name, other))
+	}
+	return former
+}
+
+// WhollyBooked is a former route of whose charges nothing is known, so its edge may have booked all of the narrowest link.
+func (p *Plan) WhollyBooked(name string, links []unit.LinkID) FormerPath {
+	narrowest := slices.MinFunc(links, func(a, b unit.LinkID) int { return cmp.Compare(p.Links[a].Capacity, p.Links[b].Capacity) })
+	return FormerPath{Name: name, Links: links, Bound: narrowest, Kbps: p.Links[narrowest].Capacity}
+}
+
+// Rebound gives a route the least that is charged on any one of its links, since each of those bounds what is booked on it.
+// The bound that it has stands for as long as that link's charge is unknown.
+func (was FormerPath) Rebound(charge func(unit.LinkID) (_ unit.Kbps, known bool)) FormerPath {
+	if kbps, known := charge(was.Bound); known {
+		was.Kbps = kbps
+	}
+	for _, l := range was.Links {
+		// Of equal charges the same link is always taken, so that the paths which share it count it once.
+		if kbps, known := charge(l); known && cmp.Or(cmp.Compare(kbps, was.Kbps), cmp.Compare(l, was.Bound)) < 0 {
+			was.Kbps, was.Bound = kbps, l
+		}
+	}
+	return was
 }

@@ -23,6 +23,7 @@ type allocation struct {
 	holders      map[unit.NodeID]*holder
 	draining     bool
 	overfull     bool // its use does not fit beside the detours
+	bar          wire.ClassBar
 	toldEarly    bool // a line has shown a change of draining ahead of the deal, which may find it undone
 	frozen       bool
 	listed       bool // it is in dealing.due
@@ -38,6 +39,7 @@ type holder struct {
 	allocation *allocation
 	session    *session
 	used       unit.Kbps // as last reported
+	wants      unit.Kbps // the policy is fetching this for its moves
 	advice     policy.Advice
 	census     *policy.Census
 	lost       *policy.Census // its last, while the link waits for it to give the like again
@@ -154,6 +156,7 @@ func (l *leader) resetHolders(s *session, silent bool) {
 		l.missCensus(holder)
 		holder.used, holder.advice, holder.census = 0, policy.Advice{}, nil
 		holder.returner, holder.lineAt = policy.Returner{}, 0
+		l.setWants(holder, 0)
 		l.redeal(holder.allocation)
 	}
 	if a := l.ahead.Account(s.node); a != nil {
@@ -187,7 +190,6 @@ func (l *leader) hearLine(now unit.Mono, s *session, a *ledger.Account, line *wi
 	} else if !fresh {
 		return
 	}
-	l.detours.noteReport(s)
 	holder, quota := t.holder(s), a.Total(line.Link).Quota()
 	taken := min(max(line.Used, 0), quota)
 	holder.recalled = holder.recalled && !fresh
@@ -196,6 +198,7 @@ func (l *leader) hearLine(now unit.Mono, s *session, a *ledger.Account, line *wi
 		holder.hearCensus(line, quota)
 		l.hearRestored(now, holder, line)
 	}
+	var wants unit.Kbps
 	switch {
 	case t.link.Unknown > 0: // Nothing can be granted, so the allocator has nothing to recall slack for.
 		t.frozen = true // The deal may come only after the thaw, and must still end this advice.
@@ -209,7 +212,9 @@ func (l *leader) hearLine(now unit.Mono, s *session, a *ledger.Account, line *wi
 	default:
 		t.allocator.Bound(s.node, l.bounds(t, s, line, quota))
 		t.allocator.Hear(now, s.node, line.Signal, taken, quota, line.Urgent)
+		wants = line.Signal.Want
 	}
+	l.setWants(holder, wants)
 	l.redeal(t)
 }
 
@@ -217,7 +222,6 @@ func (l *leader) hearLine(now unit.Mono, s *session, a *ledger.Account, line *wi
 func (l *leader) deal(now unit.Mono) unit.Mono {
 	d := &l.dealing
 	d.behind = false
-	l.reviewReported()
 	for turn := l.site.Pacer.LongTurn(promptDeals * dealCost); ; {
 		switch {
 		case d.due.Len() == 0 && d.timed.Next() > now && d.all == nil:
@@ -244,18 +248,21 @@ func (l *leader) deal(now unit.Mono) unit.Mono {
 	}
 }
 
-func (l *leader) booksOf(link *ledger.Link) policy.Books {
-	fenced := l.frozen(link)
+// booksOf returns a link's books with so much more withheld.
+func (l *leader) booksOf(link *ledger.Link, withheld unit.Kbps) policy.Books {
+	fenced := l.frozen(link) + withheld
 	books := policy.Books{Capacity: link.Capacity, Fenced: fenced, Pool: link.Capacity - link.Quota - fenced}
 	books.Owed = max(fenced-link.Frozen()-link.Pool(), 0)
 	return books
 }
 
 func (l *leader) dealLink(now unit.Mono, t *allocation) {
-	link, books := t.link, l.booksOf(t.link)
+	link, books := t.link, l.booksOf(t.link, 0)
 	overfull := books.Fenced > link.Frozen() && t.allocator.Overfull(books)
-	if t.toldEarly || t.draining != link.Draining() || t.overfull != overfull || t.frozen != (link.Unknown > 0) {
-		t.draining, t.overfull, t.frozen, t.toldEarly = link.Draining(), overfull, link.Unknown > 0, false
+	withheld, bar := l.roomForArrivals(t, books)
+	books = l.booksOf(link, withheld)
+	if t.toldEarly || t.bar != bar || t.draining != link.Draining() || t.overfull != overfull || t.frozen != (link.Unknown > 0) {
+		t.draining, t.overfull, t.bar, t.frozen, t.toldEarly = link.Draining(), overfull, bar, link.Unknown > 0, false
 		l.site.Pacer.Spend(work.Cost(len(l.roster)) * work.Glance)
 		for _, s := range l.roster {
 			if holder := t.holders[s.node]; holder != nil {
@@ -271,8 +278,10 @@ func (l *leader) dealLink(now unit.Mono, t *allocation) {
 	l.dealing.timed.Set(&t.alarm, t, max(min(next, turnsAt, l.relieve(now, t)), now+1))
 	for _, o := range l.dealing.orders {
 		holder := t.holders[o.Node]
-		if s := holder.session; o.Grant > 0 {
-			total := l.ahead.Account(s.node).Total(link.ID).Granted + min(o.Grant, max(link.Pool()-l.detours.on(link), 0))
+		if s := holder.session; o.Grant > 0 && l.awaitsCount(s, link.Of) {
+			s.shorted = true
+		} else if o.Grant > 0 {
+			total := l.ahead.Account(s.node).Total(link.ID).Granted + min(o.Grant, max(link.Pool()-l.detours.copied.on(link)-withheld, 0))
 			l.grant(s, link.ID, total)
 		}
 		holder.advice = o.Advice
@@ -296,7 +305,7 @@ func (s *holder) line(a *ledger.Account) wire.StatementLine {
 	s.allocation.toldEarly = s.allocation.toldEarly || link.Draining() != s.allocation.draining
 	total := a.Total(link.ID)
 	l := wire.StatementLine{
-		Link: total.Link, Granted: total.Granted, Returned: total.Returned, Long: total.Long, Overfull: s.allocation.overfull,
+		Link: total.Link, Granted: total.Granted, Returned: total.Returned, Long: total.Long, Overfull: s.allocation.overfull, Bar: s.allocation.bar,
 		Draining: link.Draining(), Urgent: s.urgent || s.recalled, Advice: s.advice, Relief: s.relief, UpTo: s.returner.Turns,
 	}
 	s.pending, s.urgent, s.recalled = false, false, l.Urgent

@@ -7,81 +7,127 @@ import (
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 	"headroom/internal/core/work"
 )
 
-// This file keeps room for the traffic of edges that have not heard of a reroute. The plan says how much that can be.
-// A leader withholds it until it has itself heard that the edge follows that plan, so a new leader errs on the safe side.
+// This file keeps room for the traffic that a reroute has sent over the steward's links, and that is not booked on them yet.
+// A leader goes by the edge's own count of that, if it has heard one since the edge's last reroute. Otherwise it goes by the
+// plan's copy of the edge's charges, so a new leader errs on the safe side.
 
-// detours is what a leader withholds.
+// detours is what a leader keeps room for.
 type detours struct {
-	byEdge   map[unit.NodeID]map[unit.LinkID]unit.Kbps
-	byLink   map[unit.LinkID]unit.Kbps // The sum over the edges.
-	reported []*session                // These have reported since the last deal, and may have said that they follow the plan.
+	copied   unclassed                // The plan has these amounts. They are withheld from everybody.
+	fenced   unclassed                // The edges have counted these,
+	arrivals map[unit.LinkID]arrivals // and these, which are the sums of the sessions'.
+}
+
+// unclassed is traffic whose classes nobody knows, so it counts against a link and all of its limits.
+type unclassed struct {
+	byEdge map[unit.NodeID]map[unit.LinkID]unit.Kbps
+	byLink map[unit.LinkID]unit.Kbps // The sum over the edges.
 }
 
 func newDetours() detours {
-	return detours{byEdge: map[unit.NodeID]map[unit.LinkID]unit.Kbps{}, byLink: map[unit.LinkID]unit.Kbps{}}
+	none := func() unclassed {
+		return unclassed{map[unit.NodeID]map[unit.LinkID]unit.Kbps{}, map[unit.LinkID]unit.Kbps{}}
+	}
+	return detours{copied: none(), fenced: none(), arrivals: map[unit.LinkID]arrivals{}}
 }
 
-func (d *detours) noteReport(s *session) {
-	if len(d.byEdge[s.node]) > 0 && !slices.Contains(d.reported, s) {
-		d.reported = append(d.reported, s)
+// hearCount takes that part of an edge's latest report. Before feature version 9 an edge counts nothing, and says only which plan it follows.
+func (l *leader) hearCount(s *session, m *wire.Report) {
+	switch {
+	case m.Displaced != nil:
+		s.count = *m.Displaced
+	case m.Condition != nil && !l.plan.Allows(plan.MendedFeatures):
+		s.count = wire.Displaced{Plan: m.Condition.Plan}
+	default:
+		return
+	}
+	l.reviewCount(s)
+	if s.shorted && !l.plan.ReroutesAfter(s.node, s.count.Plan) { // The allocators learn its true quota from a full exchange.
+		s.shorted = false
+		l.restate(s)
 	}
 }
 
-// reviewReported comes before a deal, so that an edge's own detour does not stand in the way of its moves.
-func (l *leader) reviewReported() {
-	for _, s := range l.detours.reported {
-		l.reviewDetours(s)
+// awaitsCount reports whether an edge is to get no more of a link until it has counted. On a former route that would outdate
+// the plan's copy, and on a new one it would be frozen beside that copy.
+func (l *leader) awaitsCount(s *session, link unit.LinkID) bool {
+	left := func(d plan.Detour) bool {
+		l.site.Pacer.Spend(work.Cost(len(d.Paths)) * work.Glance)
+		return d.Since.After(s.count.Plan) && slices.ContainsFunc(d.Paths, func(was plan.FormerPath) bool { return slices.Contains(was.Links, link) })
 	}
-	l.detours.reported = l.detours.reported[:0]
+	return l.detours.copied.byEdge[s.node][link] > 0 || slices.ContainsFunc(l.plan.DetoursOf(s.node), left)
 }
 
 // eachDetour brings what is withheld up to a new plan.
 func (a *adoption) eachDetour() work.Job {
 	return work.InOrder(
 		work.Each(a.plan.Detours, func(d plan.Detour) { a.weighDetours(d.Node) }),
-		work.Each(a.roster, a.reviewDetours),
+		work.Each(a.roster, a.reviewCount),
 	)
 }
 
-// reviewDetours lets go of what is no longer needed for an edge.
-func (l *leader) reviewDetours(s *session) {
-	if len(l.detours.byEdge[s.node]) > 0 {
+// reviewCount does nothing for an edge that needs no room and has none.
+func (l *leader) reviewCount(s *session) {
+	if len(l.detours.copied.byEdge[s.node])+len(l.detours.fenced.byEdge[s.node])+len(s.arrivals)+len(s.count.Known)+len(s.count.Fenced) > 0 || l.plan.ReroutesAfter(s.node, s.count.Plan) {
 		l.weighDetours(s.node)
 	}
 }
 
-func (l *leader) weighDetours(node unit.NodeID) {
-	var follows plan.Rank
-	if s := l.sessions[node]; s != nil {
-		follows = s.condition.Plan
+// ageCount drops a silent edge's count once the plan stands in for it, or all that it has counted has expired.
+// The plan's copy shrinks and ends with the charges on the former routes, which this steward does not see.
+func (l *leader) ageCount(s *session) {
+	if s.inTouch || !s.count.Behind {
+		return
 	}
-	for _, d := range l.plan.DetoursOf(node) {
-		l.site.Pacer.Spend(work.Glance)
-		if d.Since.After(follows) {
-			l.site.Pacer.Spend(work.Cost(len(d.Paths)) * 4 * work.Lookup)
-		}
-	}
-	kept := l.plan.Uncounted(node, follows)
-	maps.DeleteFunc(kept, func(link unit.LinkID, _ unit.Kbps) bool { return l.plan.Links[link].Steward != l.name.Steward })
-	if len(kept) > 0 || l.sessions[node] != nil {
-		l.withhold(l.session(node), kept)
+	if a := l.ahead.Account(s.node); a == nil || !a.Open && a.Empty() || len(l.plan.DetoursOf(s.node)) > 0 {
+		s.count = wire.Displaced{}
+		l.reviewCount(s)
 	}
 }
 
-func (l *leader) withhold(s *session, kept map[unit.LinkID]unit.Kbps) {
-	before := l.detours.byEdge[s.node]
+func (l *leader) weighDetours(node unit.NodeID) {
+	var count wire.Displaced
+	if s := l.sessions[node]; s != nil {
+		count = s.count
+	}
+	var copied map[unit.LinkID]unit.Kbps
+	if l.plan.ReroutesAfter(node, count.Plan) {
+		for _, d := range l.plan.DetoursOf(node) {
+			l.site.Pacer.Spend(work.Cost(len(d.Paths)) * 4 * work.Lookup)
+		}
+		copied, count = l.plan.Uncounted(node, count.Settled()), wire.Displaced{}
+	}
+	l.site.Pacer.Spend(work.Glance + work.Cost(len(count.Fenced))*work.Lookup)
+	fenced := map[unit.LinkID]unit.Kbps{}
+	for _, m := range count.Fenced {
+		if m.Kbps > 0 && l.plan.MayHold(node, m.Link) {
+			fenced[m.Link] = min(m.Kbps, mostForeseen)
+		}
+	}
+	elsewhere := func(link unit.LinkID, _ unit.Kbps) bool { return l.plan.Links[link].Steward != l.name.Steward }
+	maps.DeleteFunc(copied, elsewhere)
+	maps.DeleteFunc(fenced, elsewhere)
+	if len(copied) > 0 || l.sessions[node] != nil {
+		s := l.session(node)
+		l.withhold(l.detours.copied, s, copied)
+		l.withhold(l.detours.fenced, s, fenced)
+		l.expect(s, count.Known)
+	}
+}
+
+func (l *leader) withhold(sums unclassed, s *session, kept map[unit.LinkID]unit.Kbps) {
+	before := sums.byEdge[s.node]
 	if maps.Equal(kept, before) {
 		return
 	}
 	links := slices.AppendSeq(slices.Collect(maps.Keys(kept)), maps.Keys(before))
 	slices.Sort(links)
 	for _, link := range slices.Compact(links) {
-		if l.detours.byLink[link] += kept[link] - before[link]; l.detours.byLink[link] == 0 {
-			delete(l.detours.byLink, link)
-		}
+		setUnlessZero(sums.byLink, link, sums.byLink[link]+kept[link]-before[link])
 		l.redealIfKnown(link)
 	}
 	l.site.Pacer.Spend(work.Cost(len(l.ahead.Limits())) * work.Glance)
@@ -90,8 +136,8 @@ func (l *leader) withhold(s *session, kept map[unit.LinkID]unit.Kbps) {
 			l.redealIfKnown(limit.ID)
 		}
 	}
-	if l.detours.byEdge[s.node] = kept; len(kept) == 0 {
-		delete(l.detours.byEdge, s.node)
+	if sums.byEdge[s.node] = kept; len(kept) == 0 {
+		delete(sums.byEdge, s.node)
 	}
 }
 
@@ -101,10 +147,10 @@ func (l *leader) redealIfKnown(id unit.LinkID) {
 	}
 }
 
-// on is what is withheld of a link or of one of its limits. Nobody knows the classes of that traffic, so it counts against them all.
-func (d *detours) on(link *ledger.Link) unit.Kbps { return d.byLink[link.Of] }
+// on is what counts against a link or one of its limits.
+func (d unclassed) on(link *ledger.Link) unit.Kbps { return d.byLink[link.Of] }
 
 // frozen is what is dealt to nobody of a link: its fences, and the room for detours.
 func (l *leader) frozen(link *ledger.Link) unit.Kbps {
-	return link.Frozen() + min(l.detours.on(link), max(link.Capacity-link.Frozen(), 0))
+	return link.Frozen() + min(l.detours.copied.on(link), max(link.Capacity-link.Frozen(), 0))
 }

@@ -43,7 +43,7 @@ func (l *leader) setState(state wire.LinkState) bool {
 	return true
 }
 
-// unheard lists the edges that may still go by the state before a link's latest. Only a plan with protect lists has a use for that.
+// unheard lists the edges that may still have bookings that go by the state before a link's latest. Only a plan with protect lists has a use for that.
 // Whatever such an edge has booked ends by its horizon, and every later horizon carries the state.
 func (l *leader) unheard(state wire.LinkState) (edges []unit.NodeID) {
 	if state.At == 0 || l.plan == nil || !l.plan.KeepsDetours {
@@ -52,7 +52,7 @@ func (l *leader) unheard(state wire.LinkState) (edges []unit.NodeID) {
 	for _, node := range l.plan.Sharers(state.Link) {
 		knows := func(own wire.LinkState) bool { return own.Link == state.Link && own.At >= state.At }
 		recent := l.site.Clock.Now().Sub(state.At) < l.reach() || len(l.plan.DetoursOf(node)) > 0 // No clock ends a detour.
-		if s := l.sessions[node]; recent && (s == nil || !slices.ContainsFunc(s.states, knows)) {
+		if s := l.sessions[node]; recent && (s == nil || !slices.ContainsFunc(s.states, knows) || s.count.Behind) {
 			edges = append(edges, node)
 		}
 	}

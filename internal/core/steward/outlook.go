@@ -95,7 +95,7 @@ func (l *leader) roomForAll() bool {
 	}
 	l.site.Pacer.Spend(work.Cost(len(l.outlooks.moving)) * 2 * work.Lookup)
 	for id, need := range l.outlooks.moving {
-		if t := l.allocations[id]; t == nil || t.allocator.Free(l.booksOf(t.link)) < need {
+		if t := l.allocations[id]; t == nil || t.allocator.Free(l.booksOf(t.link, 0)) < need {
 			return false
 		}
 	}

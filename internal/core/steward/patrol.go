@@ -54,7 +54,7 @@ func (l *leader) visit(s *session) (waiting bool) {
 	l.site.Pacer.Spend(work.Lookup)
 	now := l.site.Clock.Mono()
 	l.lapseFences(s)
-	l.reviewDetours(s)
+	l.ageCount(s)
 	l.acceptOffer(s)
 	if s.inTouch && now.Sub(s.heardAt) > 2*l.plan.Renewal()+time.Second {
 		l.loseTouch(s)

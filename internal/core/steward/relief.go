@@ -163,7 +163,7 @@ func (l *leader) shareRelief(r *relief, holders [][]*holder, young bool) {
 func (l *leader) crowding(link *ledger.Link, counted []*holder) *policy.Crowding {
 	c := &policy.Crowding{Classes: max(len(l.plan.Classes), 1), Capacity: link.Capacity, Frozen: link.Quota + link.Fenced}
 	if !link.Draining() { // A detour by itself makes nobody give way, but its room is not free for those who wait.
-		c.Frozen += min(l.detours.on(link), link.Capacity)
+		c.Frozen += min(l.detours.copied.on(link), link.Capacity)
 	}
 	for _, h := range counted {
 		c.Edges = append(c.Edges, policy.Holding{Census: h.census, Relief: h.relief})

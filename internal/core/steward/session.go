@@ -34,7 +34,10 @@ type session struct {
 	ordering      bool          // Its last report had an order to end fences.
 	condition     view.Condition
 	outlook       outlook
-	states        []wire.LinkState // Its last full report had these.
+	count         wire.Displaced           // Its last.
+	arrivals      map[unit.LinkID]arrivals // The room that is kept for the reservations in that.
+	shorted       bool                     // A grant has been left out, since its count was awaited.
+	states        []wire.LinkState         // Its last full report had these.
 
 	listed  bool // The session is in leader.due.
 	news    bool // Some link has news for the edge.
@@ -168,6 +171,7 @@ func (l *leader) hear(s *session, m *wire.Report) {
 	}
 	if fresh {
 		l.hearOutlook(now, s, m)
+		l.hearCount(s, m)
 	}
 	s.ordering = m.EndFences != nil
 	if s.ordering {

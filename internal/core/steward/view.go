@@ -27,7 +27,7 @@ func (s *Steward) View(holders bool) view.Steward {
 			Down: l.State(k.ID).DownIn(s.site.Plan),
 		}
 		if s.leader != nil {
-			v.Links[i].Detoured, v.Links[i].Unheard = s.leader.detours.on(k), s.leader.unheard(l.State(k.ID))
+			v.Links[i].Detoured, v.Links[i].Unheard = s.leader.detours.copied.on(k)+s.leader.detours.fenced.on(k), s.leader.unheard(l.State(k.ID))
 		}
 		if s.site.Plan.Allows(plan.GrowthFeatures) {
 			v.Links[i].DeclaredAt, v.Links[i].Reuses = l.State(k.ID).At, l.State(k.ID).Reuses
@@ -56,11 +56,15 @@ func (s *Steward) View(holders bool) view.Steward {
 
 func (l *leader) viewDetours(links map[unit.LinkID]*view.Link) {
 	for _, s := range l.roster {
-		for id, kbps := range l.detours.byEdge[s.node] {
-			if k := links[id]; k != nil {
-				k.Detours = append(k.Detours, view.Holder{Node: s.node, Quota: kbps, Silent: true})
+		show := func(sums unclassed, as view.Holder) {
+			for id, kbps := range sums.byEdge[s.node] {
+				if as.Quota = kbps; links[id] != nil {
+					links[id].Detours = append(links[id].Detours, as)
+				}
 			}
 		}
+		show(l.detours.copied, view.Holder{Node: s.node, Silent: true})
+		show(l.detours.fenced, view.Holder{Node: s.node, Fence: true})
 	}
 }
 
@@ -91,6 +95,9 @@ func (s *Steward) viewAccount(a *ledger.Account, links map[unit.LinkID]*view.Lin
 	}
 	if talk != nil {
 		v.Silent, v.Condition = !talk.inTouch, talk.condition
+		if s.site.Plan.Allows(plan.MendedFeatures) {
+			v.Settled = talk.count.Settled()
+		}
 		if talk.heardAt != 0 {
 			v.SilentFor = s.site.Clock.Mono().Sub(talk.heardAt)
 		}

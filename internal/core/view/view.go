@@ -120,7 +120,7 @@ type Link struct {
 	Down     bool        `pb:"9"`
 	Holders  []Holder    `pb:"10"` // Listed only on request.
 
-	// Detoured is what a leader withholds for edges that have not heard of a reroute. It may be more than the Pool.
+	// Detoured is what a leader withholds for rerouted edges that it has not heard, and for their fences. It may be more than the Pool.
 	Detoured unit.Kbps `pb:"60" since:"8"`
 	Detours  []Holder  `pb:"61" since:"8"` // They add up to that, and are listed along with the Holders.
 
@@ -158,6 +158,8 @@ type Standing struct {
 	Closed    bool          `pb:"8"`  // The edge's last run stopped cleanly.
 	SilentFor time.Duration `pb:"9"`  // A leader last heard the edge this long ago. It is zero if it never has.
 	Condition Condition     `pb:"10"` // A leader heard this at the last renewal.
+
+	Settled plan.Rank `pb:"65" since:"9"` // A leader has heard that the edge has left nothing behind on its paths' former routes, under this plan.
 
 	Leased time.Duration `pb:"40" since:"8"` // For up to so long, one of the edge's disks may spend quota after a reboot. Only a leader knows this.
 	Soon   unit.Time     `pb:"80" since:"8"` // All but the long allowances returns soon after this. It is zero if nothing more returns before the Horizon.

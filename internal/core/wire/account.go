@@ -145,7 +145,8 @@ type Report struct {
 
 	Proof proof.Tag `pb:"13" since:"6"` // It is the Promise's.
 
-	Outlook *Outlook `pb:"64" since:"8"`
+	Outlook   *Outlook   `pb:"64" since:"8"`
+	Displaced *Displaced `pb:"65" since:"9"`
 }
 
 // Amount is some of one link.
@@ -254,6 +255,8 @@ type StatementLine struct {
 	// Overfull says that the link's use does not fit beside the detours, so the edge must take no more and return all slack.
 	// Unlike Draining, it leaves cushions and streams alone, and makes nobody give way.
 	Overfull bool `pb:"10" since:"8"`
+	// Bar stops the classes that do not fit beside what has yet to move onto the link. It stops no move.
+	Bar ClassBar `pb:"11" since:"9"`
 
 	Long Allowance `pb:"80" since:"8"`
 }

@@ -41,8 +41,9 @@ type account struct {
 
 	outgrown unit.Time // A plan has raised max_ttl, so the horizon will move to at least this time.
 
-	fences  fenceList
-	outlook accountOutlook
+	fences    fenceList
+	outlook   accountOutlook
+	displaced accountDisplaced
 
 	carriedUntil unit.Time // The steward's previous generation has freed nothing before this, if it is known.
 	succession   succession
@@ -86,7 +87,7 @@ func (a *account) enter(epoch unit.Epoch) {
 	a.fences, a.soon, a.rejoins = fenceList{}, shortHorizon{}, false
 	for _, s := range a.shares {
 		s.granted, s.returned, s.sent, s.draining, s.gauge = 0, 0, 0, false, policy.Estimator{}
-		s.inherits, s.stated, s.overfull, s.renewals, s.long = false, false, false, nil, nil
+		s.inherits, s.stated, s.overfull, s.bar, s.renewals, s.long = false, false, false, 0, nil, nil
 	}
 }
 
@@ -129,7 +130,7 @@ func (q *Accounts) serve(now unit.Mono, a *account) {
 	case !a.checkedIn:
 		a.wake = q.checkIn(now, a)
 	default:
-		outlookAt := q.reviewOutlook(now, a)
+		outlookAt := min(q.reviewOutlook(now, a), q.reviewDisplaced(now, a))
 		if now >= q.newsAt(a) || a.end.Due(now) || now >= a.renewAt {
 			q.report(now, a, false)
 		}
@@ -190,7 +191,7 @@ func (q *Accounts) report(now unit.Mono, a *account, further bool) {
 	}
 	r.Pos = max(q.log.Synced(), a.gate) // Synced by the time the report leaves, and is past the releases behind its returns.
 	// A renewal that is nearly due rides on an urgent report, which is answered anyway.
-	urgent := a.urgent || further
+	urgent := a.urgent || further || a.displaced.owed && q.displaced.counted
 	renew, to := now >= a.renewAt || urgent && now >= a.renewAt.Add(-q.plan.Renewal()/4), a.Leader
 	if renew {
 		// The spread keeps edges that started together from renewing together.
@@ -222,6 +223,7 @@ func (q *Accounts) report(now unit.Mono, a *account, further bool) {
 		}
 	}
 	r.Lines, r.Outlook = q.takeLines(now, a, r.Header.Full || further), q.takeOutlook(a, r.Header.Full, renew)
+	r.Displaced = q.takeDisplaced(now, a, r.Header.Full)
 	q.pacer.Spend(work.Cost(1+len(r.Lines)) * exchange.LineCost)
 	if renew && len(r.Lines) == 0 {
 		a.renewAt = q.commonRenewal(a)
@@ -315,6 +317,9 @@ func (q *Accounts) hearStatement(from unit.NodeID, m *wire.Statement) {
 			s.standInForLimitsAfter(m.NewestLimit)
 		}
 		s.inherits, s.stated = false, true
+		if fresh || gained > 0 { // The line that brings quota is the share's latest, even if its statement is not.
+			s.bar = l.Bar
+		}
 		a.mark.note(s)
 		q.Touch(s)
 		if fresh {

@@ -26,12 +26,11 @@ type fenceList struct {
 
 // hear takes a statement's list. Within an epoch fences only end, so
 // a late statement brings none back.
-func (l *fenceList) hear(told []wire.Fence) {
+func (l *fenceList) hear(told []wire.Fence) (changed bool) {
 	if !l.heard {
 		l.heard, l.list, l.sums = true, slices.Clone(told), nil
-		return
+		return true
 	}
-	changed := false
 	left := l.list[:0]
 	for _, f := range l.list {
 		i := slices.IndexFunc(told, func(t wire.Fence) bool { return t.Name == f.Name && t.Until == f.Until })
@@ -47,6 +46,7 @@ func (l *fenceList) hear(told []wire.Fence) {
 	if l.list = left; changed {
 		l.sums = nil
 	}
+	return changed
 }
 
 // known sums the amounts on each link, and leaves out those that are unknown.
@@ -69,7 +69,9 @@ func (l *fenceList) known() map[unit.LinkID]unit.Kbps {
 func (s *Share) fenced() unit.Kbps { return s.account.fences.known()[s.Link] }
 
 func (q *Accounts) hearFences(a *account, told []wire.Fence) {
-	a.fences.hear(told)
+	if changed := a.fences.hear(told); changed {
+		q.displaced.fencesStale = true
+	}
 	q.hearFenceLeases(a, told)
 	if b := &q.state.Breaks; !b.InDoubt && q.fencedForABreak(a) { // The plan by which the doubt ended lacked this steward.
 		b.InDoubt = true

@@ -59,12 +59,13 @@ type markedPage struct {
 }
 
 type markedShare struct {
-	Link     unit.LinkID `pb:"1"`
-	Granted  unit.Kbps   `pb:"2"`
-	Returned unit.Kbps   `pb:"3"`
-	Draining bool        `pb:"4"`
-	Inherits bool        `pb:"5"`
-	Overfull bool        `pb:"6" since:"8"`
+	Link     unit.LinkID   `pb:"1"`
+	Granted  unit.Kbps     `pb:"2"`
+	Returned unit.Kbps     `pb:"3"`
+	Draining bool          `pb:"4"`
+	Inherits bool          `pb:"5"`
+	Overfull bool          `pb:"6" since:"8"`
+	Bar      wire.ClassBar `pb:"7" since:"9"`
 
 	Long wire.Allowance `pb:"80" since:"8"`
 }
@@ -140,7 +141,7 @@ func (q *Accounts) markedPage(a *account, p sharePage) *markedPage {
 }
 
 func (s *Share) asMarked() markedShare {
-	return markedShare{Link: s.Link, Granted: s.granted, Returned: s.sent, Draining: s.draining, Inherits: s.inherits, Overfull: s.overfull, Long: s.long.saved()}
+	return markedShare{Link: s.Link, Granted: s.granted, Returned: s.sent, Draining: s.draining, Inherits: s.inherits, Overfull: s.overfull, Bar: s.bar, Long: s.long.saved()}
 }
 
 // ResumeAccounts goes on with those of the run's last process.
@@ -182,7 +183,7 @@ func (q *Accounts) resumeShares(a *account, shares []markedShare) {
 	for _, marked := range shares {
 		if s := q.shares[marked.Link]; s != nil && s.account == a {
 			s.granted, s.returned, s.sent, s.draining = marked.Granted, marked.Returned, marked.Returned, marked.Draining
-			s.inherits, s.overfull = marked.Inherits, marked.Overfull
+			s.inherits, s.overfull, s.bar = marked.Inherits, marked.Overfull, marked.Bar
 			s.takeAllowance(marked.Long)
 			for _, limit := range s.Limits() { // Any that the mark has come next.
 				limit.inherits = !s.Overdrawn()

@@ -19,6 +19,7 @@ type Need struct {
 	More      unit.Kbps // it takes nothing unless this is positive
 	Spare     unit.Kbps // the slack that this request may use
 	Verdict   policy.Fit
+	barred    bool // the link has no room for it beside what has yet to move there
 	contested bool // as in policy.Request
 	decided   bool // Verdict is what decide has said of these very figures, in this step
 }
@@ -162,14 +163,14 @@ func (w *Weighing) AddNeed(s *Share, more unit.Kbps, rank, ahead int) {
 	if s.claims != nil {
 		spare = max(cushion, spare-s.keptForMoves(ahead))
 	}
-	w.Needs = append(w.Needs, Need{Share: s, More: more, Spare: spare})
+	w.Needs = append(w.Needs, Need{Share: s, More: more, Spare: spare, barred: s.bar.Stops(ahead - 1)})
 }
 
-// BehindMoves rejects a request that lacks quota of a full link which stranded reservations wait for.
-// Whatever comes of that link will go to them.
+// BehindMoves rejects a request for a link that is barred to it, or that is full while this edge's stranded reservations wait for it.
+// Whatever comes of that link will go to the moves.
 func (w *Weighing) BehindMoves(rank int) *call.Answer {
 	for i := range w.Needs {
-		if n := &w.Needs[i]; n.More > n.Spare && n.More > 0 && n.Share.claims.before(rank+1) > 0 && n.Share.Full() {
+		if n := &w.Needs[i]; n.More > 0 && (n.barred || n.More > n.Spare && n.Share.claims.before(rank+1) > 0 && n.Share.Full()) {
 			return n.Share.Rejection(call.LinkFull, RetryLater)
 		}
 	}

@@ -56,7 +56,7 @@ type Config struct {
 func New(c Config) *Accounts {
 	q := &Accounts{
 		edge: c.Holder, state: c.State, save: c.Save, self: c.Self, plan: c.Plan, env: c.Env, rand: c.Rand, clock: c.Clock, log: c.Log, pacer: c.Pacer,
-		shares: map[unit.LinkID]*Share{}, linkIDs: map[string]unit.LinkID{},
+		shares: map[unit.LinkID]*Share{}, linkIDs: map[string]unit.LinkID{}, displaced: displaced{known: map[*Share]*arrivals{}},
 	}
 	if home, ok := c.Plan.Home(c.Self); ok {
 		q.home = q.openAccount(home)
@@ -98,11 +98,12 @@ type Accounts struct {
 	logs    bool            // The log has the accounts,
 	changed record.Accounts // and its next frame must have these parts.
 
-	unlogged record.Witnesses
-	logAt    unit.Mono // They need a frame from then on.
-	reviews  reviews
-	outlook  outlook
-	activity policy.Activity
+	unlogged  record.Witnesses
+	logAt     unit.Mono // They need a frame from then on.
+	reviews   reviews
+	outlook   outlook
+	displaced displaced
+	activity  policy.Activity
 
 	refills view.Refills
 	moved   unit.Kbps

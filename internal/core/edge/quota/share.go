@@ -7,6 +7,7 @@ import (
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
 	"headroom/internal/core/work"
 )
 
@@ -25,6 +26,7 @@ type Share struct {
 	Leaving  bool // No path uses the link any more.
 	draining bool
 	overfull bool // See wire.StatementLine.
+	bar      wire.ClassBar
 	removed  bool // The steward has said so, and the plan may not yet.
 	Down     bool
 	touched  bool    // It waits for a review.

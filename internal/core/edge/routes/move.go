@@ -74,6 +74,9 @@ type mover struct {
 
 	finished bool // A move has been dropped since the listed routes were last looked at.
 
+	// A count of what has yet to move takes a whole round, from when all routes are bound.
+	counting, counted bool
+
 	round   uint64
 	next    int // The round has looked at this many moves.
 	roundAt unit.Mono
@@ -94,6 +97,7 @@ type Move struct {
 	stakes  []quota.Stake  // There is one for each gain.
 	live    int
 	load    usage.Load
+	counted usage.Load     // The shares have been told of this load.
 	reach   unit.Kbps      // So much of it will fit once lesser classes have given way.
 	owed    usage.Load     // They are to do so for this part.
 	owedTo  *quota.Streams // Its groups are among these.
@@ -209,8 +213,11 @@ func (w *mover) takeTurn(now unit.Mono, m *Move) {
 	}
 }
 
-// pause gives up a scan that is under way, since routes are about to change their moves.
-func (w *mover) pause() { w.cursor = 0 }
+// pause gives up a scan and a count that are under way, since routes are about to change their moves.
+func (w *mover) pause() {
+	w.cursor, w.counting, w.counted = 0, false, false
+	w.quota.BeginCount()
+}
 
 // flush does a slice of the mover's work, and returns when to call it again. Until all routes are bound
 // it only claims.
@@ -222,14 +229,14 @@ func (w *mover) flush(now unit.Mono, bound bool) unit.Mono {
 		w.quota.TellMoves(0, false)
 	}
 	if len(w.moves) == 0 {
-		w.awaitsTurn = false
+		w.awaitsTurn, w.counted = false, bound
 		return unit.Never
 	}
 	if bound && w.unfound && w.pacer.Run(w.find) {
 		w.unfound, w.roundAt = false, 0
 	}
 	found := bound && !w.unfound
-	wake := w.goRound(now, found)
+	wake := w.goRound(now, bound, found)
 	if found {
 		wake = min(wake, w.pass(now))
 	}
@@ -258,13 +265,13 @@ func (w *mover) find() (done bool) {
 }
 
 // goRound renews each move's claims, drops those that are done, and begins the passes that are due.
-func (w *mover) goRound(now unit.Mono, found bool) unit.Mono {
+func (w *mover) goRound(now unit.Mono, bound, found bool) unit.Mono {
 	whole := w.next == 0
 	if whole {
-		if now < w.roundAt {
+		if now < w.roundAt && (w.counted || !bound) {
 			return w.roundAt
 		}
-		w.round, w.dueAt, w.holds, w.awaitsTurn = w.round+1, unit.Never, 0, false
+		w.round, w.dueAt, w.holds, w.awaitsTurn, w.counting = w.round+1, unit.Never, 0, false, bound
 	}
 	for turn := w.pacer.Turn(); w.next < len(w.moves); {
 		if !turn.Lasts() {
@@ -283,6 +290,7 @@ func (w *mover) goRound(now unit.Mono, found bool) unit.Mono {
 		}
 		w.next++
 	}
+	w.counted = w.counting
 	w.next, w.roundAt = 0, now.Add(max(roundRest, time.Duration(len(w.moves))*restPerMove))
 	if !whole { // Quota may have come for a move that the round had passed.
 		return w.roundAt
@@ -294,6 +302,10 @@ func (w *mover) tend(now unit.Mono, m *Move) {
 	w.pacer.Spend(work.Lookup * work.Cost(1+len(m.gains)))
 	w.dueAt = min(w.dueAt, m.park(now))
 	w.restake(now, m)
+	for _, s := range m.gains {
+		w.quota.Displace(s, m.Rank, m.counted, m.load, w.books.NotFlowing(s))
+	}
+	m.counted = m.load
 }
 
 func (w *mover) dropNext() {

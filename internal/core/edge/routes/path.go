@@ -33,6 +33,7 @@ type Router struct {
 
 	Stranded     int // So many live entries are on routes that are astray.
 	strandedLoad usage.Load
+	behind       int // So many are on routes that their paths have left.
 
 	formerNames map[string]bool // Nil until givenUp is first called in a binding.
 	whole       wholePaths
@@ -151,6 +152,12 @@ func (rt *Router) bind(r *Route) {
 	if r.Astray {
 		rt.Stranded, rt.strandedLoad = rt.Stranded+r.live, rt.strandedLoad.Plus(r.Span.Load())
 	}
+	if r.left {
+		rt.behind -= r.live
+	}
+	if r.left = r.Home != nil || r.Path != "" && p == nil; r.left {
+		rt.behind += r.live
+	}
 	if r.OffPath = p == nil || r.former; r.OffPath && r.Filed {
 		rt.Quota.NoteOffPath(r.Shares)
 	}
@@ -240,7 +247,13 @@ func (rt *Router) Follow(p *plan.Plan) {
 }
 
 // MoveSome does a slice of the mover's work, and returns when to call it again.
-func (rt *Router) MoveSome(now unit.Mono, bound bool) unit.Mono { return rt.mover.flush(now, bound) }
+func (rt *Router) MoveSome(now unit.Mono, bound bool) unit.Mono {
+	wake := rt.mover.flush(now, bound)
+	if rt.mover.counted {
+		rt.Quota.Counted(rt.behind > 0)
+	}
+	return wake
+}
 
 // Moving reports whether some reservations have yet to follow their paths.
 func (rt *Router) Moving() bool { return len(rt.mover.moves) > 0 }

@@ -35,6 +35,7 @@ type Route struct {
 	Astray  bool   // Its reservations read as stranded: a link is down, or the path does not lie here.
 	Home    *Route // Set if the path lies elsewhere.
 	former  bool   // The path has neither these links nor this protection any more.
+	left    bool   // The path lies elsewhere, or is gone.
 	OffPath bool   // The caller chose the links, or the plan no longer gives them to the path.
 
 	// A listing's events must bring its reader up to date, although a brief cut has none of its own.

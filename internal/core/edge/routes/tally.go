@@ -46,6 +46,9 @@ func (rt *Router) tally(r *Route, entry *book.Entry, one int, before usage.Load)
 	if r.Astray {
 		rt.Stranded, rt.strandedLoad = rt.Stranded+one, rt.strandedLoad.Plus(r.Span.Load().Minus(before))
 	}
+	if r.left {
+		rt.behind += one
+	}
 	if r.Move != nil {
 		r.Move.add(one, r.Span.Load().Minus(before))
 	}

@@ -78,6 +78,7 @@ func (t *trial) tally() {
 		"admits into a flowing group":  seen.Joins,
 		"admits at a later option":     seen.Fallbacks,
 		"answers after a wait":         seen.Waits,
+		besideMoved:                    seen.BesideMoved,
 		"moves to other links":         seen.Moves,
 		"events read":                  seen.Events,
 		"reservations restored":        seen.Restored,

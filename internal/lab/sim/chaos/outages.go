@@ -164,6 +164,18 @@ func (t *trial) scheduled() *plan.Plan {
 	return t.Rerouted(next)
 }
 
+// repair orders the end of every outage, and reports whether there is any.
+func (t *trial) repair() bool {
+	var orders []placement.OutageOrder
+	for _, o := range t.Plan().Outages {
+		orders = append(orders, placement.OutageOrder{Name: o.Name, End: true, From: o.From})
+	}
+	if len(orders) > 0 {
+		t.order(orders...)
+	}
+	return len(orders) > 0
+}
+
 // endOutages ends them all in the healed cluster. It then takes the inventory away, so that what follows can edit the links.
 func (t *trial) endOutages() {
 	if t.settles {
@@ -179,15 +191,18 @@ func (t *trial) endOutages() {
 	if !t.uses(outages) {
 		return
 	}
+	t.await(patience, "the repair of every circuit", func() string {
+		if t.repair() {
+			return "the cluster has not taken the change"
+		}
+		return ""
+	})
+	t.awaitOrder()
+	t.cutUnderTraffic()
 	t.await(patience, "the end of the outages", func() string {
 		p := t.Plan()
-		var orders []placement.OutageOrder
-		for _, o := range p.Outages {
-			orders = append(orders, placement.OutageOrder{Name: o.Name, End: true, From: o.From})
-		}
 		switch _, settling := placement.NextAdvance(p); {
-		case len(orders) > 0:
-			t.order(orders...)
+		case t.repair():
 		case settling: // A forecast outlasts its outage by a moment.
 			if next := t.scheduled(); next != nil {
 				t.propose(next)

@@ -354,7 +354,8 @@ func sameLinks(a, b []unit.LinkID) bool {
 func (c *Checker) record(o *op, r *reservation, routes [][]unit.LinkID, got *call.Reservation) {
 	route := sharedLinks(routes)
 	c.noteOrigin(r, got.Revision)
-	if r.claim == nil {
+	made := r.claim == nil
+	if made {
 		c.tallyAdmit(o, route, got)
 		r.claim, r.touched = &claim{first: o.order, crashes: o.edge.crashes}, true
 	}
@@ -377,7 +378,9 @@ func (c *Checker) record(o *op, r *reservation, routes [][]unit.LinkID, got *cal
 	}
 	// The answer settles what came of every change before it, a Release that a crash lost too.
 	r.open = slices.DeleteFunc(r.open, func(change *op) bool { return change.order < o.order && change.decided != 0 })
-	c.recount(r)
+	if c.recount(r); made {
+		c.checkTraffic(o, r)
+	}
 }
 
 func (c *Checker) tallyAdmit(o *op, route []unit.LinkID, got *call.Reservation) {

@@ -43,6 +43,8 @@ type Counts struct {
 	Fits      uint64 // confirmations after a break, each held to the quota alone
 	Takeovers uint64 // runs that have continued a log which they had as the standby
 	TailCalls uint64 // calls that named a revision from a tail
+
+	BesideMoved uint64 // admits that were held to the traffic which a change of paths has sent over their links
 }
 
 // Checker watches one world. The first violation halts it.
@@ -67,7 +69,9 @@ type Checker struct {
 	committed   map[unit.LinkID]bool // the limits that a committed ledger has had
 	proposed    []*plan.Plan
 	foreseenAt  map[plan.Crossing]unit.Time
-	refoundedAt unit.Time // a refounded steward last committed its first entry then
+	refoundedAt unit.Time    // a refounded steward last committed its first entry then
+	mendedIn    plan.Version // the first at feature version 9
+	rerouted    bool         // some plan has had an outage or a detour
 	fast        fastClocks
 	dormant     map[*world.Machine]*process
 	excuses     map[*world.Machine]*excuse

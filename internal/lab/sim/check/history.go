@@ -47,6 +47,7 @@ type op struct {
 	renews     bool          // It is an Ensure that was admitted.
 	waited     bool          // it may have been decided under a later plan than its first
 	down       []unit.LinkID // the links that the edge knew to be down
+	judgedOn   []unit.LinkID // see noteGrants
 	about      *reservation  // nil for List and ListEvents
 	choices    []choice
 
@@ -157,6 +158,7 @@ func (c *Checker) Submitted(m *world.Machine, n Node, req call.Request) call.Tic
 		o.about, o.choices = o.in.reservation(req.ID), c.choicesOf(o)
 		o.edge.noteClass(o)
 		c.offer(o, o.about)
+		c.noteGrants(o)
 	}
 	return ticket
 }

@@ -31,6 +31,8 @@ type steward struct {
 	digests  map[position]uint64
 	opened   map[unit.NodeID]unit.Time // when this generation first checked each edge in
 
+	dealing dealing
+
 	foundedAfter call.Ticket // The edges had taken so many requests when it was last refounded.
 }
 
@@ -69,6 +71,9 @@ func (c *Checker) readLedger(p *process, n Node, id unit.StewardID) {
 		}
 		if s.at, s.view = at, v; len(v.Voters) == 1 {
 			s.lone = p.machine
+		}
+		if c.plan.HasInventory() {
+			s.followDealing(p.machine, &v)
 		}
 		c.book(&v)
 		c.narrow(&v)

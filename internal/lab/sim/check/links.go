@@ -131,6 +131,7 @@ func (c *Checker) followPlan(node unit.NodeID, p *plan.Plan) {
 func (c *Checker) adopt(p *plan.Plan) {
 	c.plan = p
 	c.noteForecasts(p)
+	c.noteReroutes(p)
 	for i, pl := range p.Links {
 		if i == len(c.links) {
 			c.links = append(c.links, &link{id: unit.LinkID(i)})

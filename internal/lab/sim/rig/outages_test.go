@@ -332,7 +332,7 @@ func TestAForgedDetourDeclaresNoLinkDownForYears(t *testing.T) {
 	})
 }
 
-// cutWhileTheWestBooks has the edge with the film hear of a cut, so that no room is kept for it. Something else follows at once.
+// cutWhileTheWestBooks has the edge with the film hear of a cut, so that the plan keeps no room for it. Something else follows at once.
 func (s *stage) cutWhileTheWestBooks(then func()) {
 	east, _ := placement.LinkNamed(s.Plan(), "EAST/east")
 	s.obtain(time.Second, "a film", silentEast, s.request("vod", silentUse, 2*time.Minute))
@@ -349,17 +349,6 @@ func (s *stage) cutWhileTheWestBooks(then func()) {
 func TestAMoveHoldsItsRoomOnOneLinkWhileItAwaitsItsTurnOnAnother(t *testing.T) {
 	scriptOn(t, func() *topology.Topology { return withProtection(twoHubs()) }, 2, func(s *stage) {
 		s.cutWhileTheWestBooks(func() { s.deafen("CROSS/east") })
-	})
-}
-
-// The steward waits for the dead edge to say whether it has a more important class to move.
-func TestKnownIssueOthersTakeTheRoomWhileAnEdgeAwaitsItsTurnToMove(t *testing.T) {
-	knownBreach(t, func() *topology.Topology { return withProtection(twoHubs()) }, check.Overbooked, func(s *stage, dies bool) {
-		s.cutWhileTheWestBooks(func() {
-			if dies {
-				s.Machines[liveEast].Kill()
-			}
-		})
 	})
 }
 

@@ -25,8 +25,9 @@ func (s *stage) bookInClass(edge unit.NodeID, class, path string, rate unit.Kbps
 	return r
 }
 
-func TestAStrandedReservationHoldsNothingOfALinkThatItCannotReach(t *testing.T) {
-	for _, class := range []string{"tv", "emergency"} {
+// Its traffic fills both links, although only one of them keeps it from moving.
+func TestAStrandedReservationHoldsNoRoomFromAMoreImportantClass(t *testing.T) {
+	for _, class := range []string{"tv", "calls"} {
 		for busy, free := range map[string]string{"side": "far", "far": "side"} {
 			t.Run(class+"/"+busy, func(t *testing.T) {
 				scriptOn(t, evenlyRanked, 2, func(s *stage) {
@@ -44,6 +45,10 @@ func TestAStrandedReservationHoldsNothingOfALinkThatItCannotReach(t *testing.T) 
 						}
 						s.ask(edge, call.Request{Op: call.Release, ID: r.ID})
 						s.Run(100 * time.Millisecond)
+					}
+					own := s.request(free, unit.Gbps, time.Minute)
+					if own.Class, own.Wait = class, time.Second; s.ask(1, own).Outcome == call.OK {
+						s.fatalf("its own class is admitted on %s, which its traffic fills", free)
 					}
 					s.ask(2, call.Request{Op: call.Release, ID: blocking.ID})
 					s.within(3*time.Second, "it moves", func() bool { return !s.get(0, feed.ID).Reservation.Stranded })
@@ -138,8 +143,8 @@ func TestAStrandedReservationGetsAllTheLinksOnWhichSessionsGiveWayForIt(t *testi
 }
 
 // awaitLongRefusal strands a feed behind a lesser reservation that is refused, and has an hour left.
-// It returns the answer to a large call of the feed's class on the other link, which is empty by then.
-func awaitLongRefusal(s *stage, busy, free string, gaveWay bool) *call.Answer {
+// It returns the answers to two large calls of the feed's class on the other link, which has only the feed's 6 Gbps by then.
+func awaitLongRefusal(s *stage, busy, free string, gaveWay bool) (fitting, excessive *call.Answer) {
 	feed, blocking := s.bookInClass(0, "emergency", "out", 6*unit.Gbps), s.bookInClass(2, "tv", busy, 5*unit.Gbps)
 	var passing call.Request
 	if gaveWay {
@@ -154,31 +159,29 @@ func awaitLongRefusal(s *stage, busy, free string, gaveWay bool) *call.Answer {
 		s.ask(2, call.Request{Op: call.Release, ID: passing.ID})
 	}
 	s.Run(5 * time.Second)
-	r := s.request(free, 5*unit.Gbps, time.Minute)
-	r.Class, r.Wait = "emergency", time.Second
-	a := s.ask(1, r)
-	s.ask(1, call.Request{Op: call.Release, ID: r.ID})
+	try := func(rate unit.Kbps) *call.Answer {
+		r := s.request(free, rate, time.Minute)
+		r.Class, r.Wait = "emergency", time.Second
+		a := s.ask(1, r)
+		s.ask(1, call.Request{Op: call.Release, ID: r.ID})
+		return a
+	}
+	fitting, excessive = try(3500*unit.Mbps), try(5*unit.Gbps)
 	s.ask(2, call.Request{Op: call.Release, ID: blocking.ID})
 	s.within(3*time.Second, "it moves", func() bool { return !s.get(0, feed.ID).Reservation.Stranded })
-	return a
+	return fitting, excessive
 }
 
-func TestAStrandedReservationHoldsNoLinkOnWhichNobodyGaveWayForIt(t *testing.T) {
+func TestAStrandedReservationHoldsJustWhatItsTrafficTakesOfItsOtherLinks(t *testing.T) {
 	for busy, free := range map[string]string{"side": "far", "far": "side"} {
-		t.Run(busy, func(t *testing.T) {
-			scriptOn(t, evenlyRanked, 2, func(s *stage) {
-				if a := awaitLongRefusal(s, busy, free, false); a.Outcome != call.OK {
-					s.fatalf("a call on an empty link gets %+v", a)
-				}
+		for _, gaveWay := range []bool{false, true} {
+			t.Run(fmt.Sprint(busy, gaveWay), func(t *testing.T) {
+				scriptOn(t, evenlyRanked, 2, func(s *stage) {
+					if fitting, excessive := awaitLongRefusal(s, busy, free, gaveWay); fitting.Outcome != call.OK || excessive.Reason != call.LinkFull {
+						s.fatalf("a call that fits beside the feed gets %+v, and one that does not gets %+v", fitting, excessive)
+					}
+				})
 			})
-		})
-	}
-}
-
-func TestKnownIssueAStrandedReservationHoldsWhatWasGivenUpForItFromItsOwnClass(t *testing.T) {
-	scriptOn(t, evenlyRanked, 2, func(s *stage) {
-		if a := awaitLongRefusal(s, "side", "far", true); a.Reason != call.LinkFull {
-			s.fatalf("a call on an empty link now gets %+v", a)
 		}
-	})
+	}
 }

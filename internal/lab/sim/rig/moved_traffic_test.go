@@ -1,0 +1,194 @@
+package rig_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/check"
+)
+
+// These stories are about the room of traffic that a cut has moved, once its edge has heard of that.
+
+// narrowCross has a way round on whose last link no film of 400 Mbps fits.
+func narrowCross() *topology.Topology {
+	return hubsWith("[east, west], capacity: 10Gbps}", "[east, west], capacity: 100Mbps}")
+}
+
+func (s *stage) bookFilm() call.Request {
+	r := s.request("vod", silentUse, 2*time.Minute)
+	s.obtain(time.Second, "a film", silentEast, r)
+	return r
+}
+
+// expectRoomBesideFilm demands that an edge can book something, and none of the film's room.
+func (s *stage) expectRoomBesideFilm(edge unit.NodeID, when string) {
+	s.t.Helper()
+	if room := s.roomAt(edge); room == 0 || room > unit.Gbps-silentUse {
+		s.failf(check.Overbooked, "%s, n%d books %d kbps beside the film", when, edge, room)
+	}
+}
+
+func (s *stage) changeLeaderOf(name string) {
+	link, _ := placement.LinkNamed(s.Plan(), name)
+	s.crashFor(2*time.Second, s.leaderOf(link))
+	s.Run(3 * time.Second)
+}
+
+// The steward waits for the dead edge to say whether it has a more important class to move.
+func TestNobodyTakesTheRoomWhileAnEdgeAwaitsItsTurnToMove(t *testing.T) {
+	keptEitherWay(t, protectedHubs, func(s *stage, dies bool) {
+		s.cutWhileTheWestBooks(func() {
+			if dies {
+				s.Machines[liveEast].Kill()
+			}
+		})
+	})
+}
+
+func TestAnEdgeThatReturnsMovesIntoTheRoomThatWasKeptForIt(t *testing.T) {
+	scriptOn(t, twoHubs, 4, func(s *stage) {
+		for range 40 {
+			s.obtain(time.Second, "a channel", silentEast, s.request("vod", silentUse/40, 2*time.Minute))
+		}
+		heal := s.Isolate([]unit.NodeID{silentEast})
+		s.orderOutage("EAST", false)
+		crowd := func(d time.Duration) {
+			for range d / (5 * time.Millisecond) {
+				s.Ask(liveWest, s.vod("tv", 150, 2*time.Minute), func(*call.Answer) {})
+				s.Run(5 * time.Millisecond)
+			}
+		}
+		crowd(2 * time.Second)
+		heal()
+		crowd(6 * time.Second)
+		if v := s.Node(silentEast).Edge(); v.Plan != s.Plan().Version || v.Stranded > 0 {
+			s.failf(check.Overbooked, "under version %d, %d channels are stranded", v.Plan, v.Stranded)
+		}
+	})
+}
+
+func TestAStrandedFilmKeepsItsRoomUntilItEnds(t *testing.T) {
+	for name, c := range map[string]struct {
+		net func() *topology.Topology
+		cut func(*stage)
+	}{
+		"by an outage": {narrowCross, func(s *stage) { s.orderOutage("EAST", false) }},
+		"by protect":   {func() *topology.Topology { return withProtection(narrowCross()) }, func(s *stage) { s.declare("EAST/east", true) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, c.net, 2, func(s *stage) {
+				film := s.bookFilm()
+				c.cut(s)
+				s.settleDetours()
+				s.Run(2 * time.Second)
+				s.expectRoom(liveWest, unit.Gbps-silentUse, "beside the stranded film")
+				if s.settleDetours(); placement.SettleDetours(s.Plan(), s.LeadersBooks()) != s.Plan() || len(s.Plan().Detours) == 0 {
+					s.fatalf("the plan does not rest with the film's detour: %+v", s.Plan().Detours)
+				}
+
+				s.Machines[silentEast].Kill()
+				s.changeLeaderOf(wayRound)
+				s.expectRoomBesideFilm(liveWest, "under a leader that has never heard the film's edge")
+
+				s.Start(silentEast)
+				s.Run(3 * time.Second)
+				s.ask(silentEast, call.Request{Op: call.Release, ID: film.ID})
+				s.Run(time.Second)
+				s.expectRoom(liveWest, unit.Gbps, "once the film has ended")
+				if s.settleDetours(); len(s.Plan().Detours) > 0 {
+					s.fatalf("the plan still has %+v", s.Plan().Detours)
+				}
+			})
+		})
+	}
+}
+
+func TestAMoreImportantClassComesBeforeWhatIsStranded(t *testing.T) {
+	scriptOn(t, narrowCross, 2, func(s *stage) {
+		s.bookFilm()
+		s.expectKept(false, liveWest, s.vod("tv", 700, time.Minute))
+		s.orderOutage("EAST", false)
+		s.Run(2 * time.Second)
+		s.expectRoom(liveWest, 0, "on a link that the film overfills")
+		s.expectKept(false, liveWest, s.vod("call", 250, time.Minute))
+	})
+}
+
+// The edge moves its film to the last resort, which is then cut too. The first repair changes no path's links.
+func TestAnEdgeThatStrandsAFilmAndDiesHasRoomAtTheRepair(t *testing.T) {
+	scriptOn(t, twoHubs, 2, func(s *stage) {
+		s.bookFilm()
+		for _, name := range []string{"CROSS", "EAST", "LAST"} {
+			s.orderOutage(name, false)
+			s.Run(2 * time.Second)
+			s.settleDetours()
+		}
+		s.Machines[silentEast].PowerOff()
+		s.orderOutage("EAST", true)
+		s.expectRoomBesideFilm(liveEast, "after the repair")
+	})
+}
+
+func TestAPathThatIsRemovedAndReturnsHasRoomForADeadEdge(t *testing.T) {
+	routed := func(net *topology.Topology) *topology.Topology { net.Inventory = nil; return net }
+	scriptOn(t, func() *topology.Topology { return routed(twoHubs()) }, 1, func(s *stage) {
+		s.bookFilm()
+		s.Machines[silentEast].PowerOff()
+		pathless := routed(twoHubs())
+		pathless.Edges[silentEast].Paths = nil
+		for _, net := range []*topology.Topology{pathless, routed(costlierEast())} {
+			next, _, err := placement.Change(s.Plan(), net, s.Time())
+			if err != nil {
+				s.fatalf("%v", err)
+			}
+			s.enact(s.Applied(next))
+			s.Run(time.Second)
+			s.settleDetours()
+		}
+		s.expectRoomBesideFilm(liveWest, "once the path is back")
+	})
+}
+
+// forgetFilm has the east's edge admit a film that no backup hears of, lose its disk, and come back.
+func (s *stage) forgetFilm() {
+	earlier := s.bookFilm()
+	s.Run(time.Second)
+	heal := s.Isolate([]unit.NodeID{silentEast})
+	release := call.Request{Op: call.Release, ID: earlier.ID}
+	s.ask(silentEast, release)
+	s.bookFilm()
+	s.wipe(silentEast)
+	heal()
+	s.Start(silentEast)
+	s.within(10*time.Second, "the edge is back", s.ready(silentEast))
+	s.ask(silentEast, release)
+}
+
+func TestAFenceFollowsItsPathUntilItEnds(t *testing.T) {
+	outage, linkDown := func(s *stage) { s.orderOutage("EAST", false) }, func(s *stage) { s.declare("EAST/east", true) }
+	for name, c := range map[string]struct {
+		net func() *topology.Topology
+		cut func(*stage)
+	}{"by an outage": {twoHubs, outage}, "by protect": {protectedHubs, linkDown}} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, c.net, 2, func(s *stage) {
+				s.forgetFilm()
+				c.cut(s)
+				s.settleDetours()
+				s.expectRoomBesideFilm(liveWest, "after the cut")
+				s.Run(2*time.Minute + 25*time.Second)
+				s.settleDetours()
+				s.expectRoom(liveWest, unit.Gbps, "once the fence has ended")
+				if slices.ContainsFunc(s.Plan().Detours, func(d plan.Detour) bool { return d.Node == silentEast }) {
+					s.fatalf("the plan still has %+v", s.Plan().Detours)
+				}
+			})
+		})
+	}
+}
