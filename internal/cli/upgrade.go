@@ -43,7 +43,7 @@ func upgraded(old *plan.Plan) *plan.Plan {
 	if old.Allows(plan.SupportedFeatures) {
 		return old
 	}
-	return placement.Amend(old, func(next *plan.Plan) { next.Features = plan.SupportedFeatures })
+	return placement.Upgrade(old, plan.SupportedFeatures)
 }
 
 func (a *admin) finishUpgrade(yes bool) error {

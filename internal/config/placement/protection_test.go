@@ -30,3 +30,13 @@ func TestADetourCarriesNoStateOfAnEarlierLinkWithTheSameNumber(t *testing.T) {
 		}
 	}
 }
+
+// The upgrade from 0.8.0 could not say so, since that release had to read its plan.
+func TestAnUpgradeLetsAClusterWithProtectListsKeepRoom(t *testing.T) {
+	for from, keeps := range map[plan.Features]bool{plan.BaseFeatures: false, plan.GrowthFeatures: true} {
+		old := &plan.Plan{Features: from, Nodes: []plan.Node{{Paths: []plan.Path{{Name: "p", Links: []unit.LinkID{0}, Protect: []unit.LinkID{1}}}}}}
+		if next := placement.Upgrade(old, plan.MendedFeatures); next.KeepsDetours != keeps || next.Features != plan.MendedFeatures {
+			t.Errorf("from version %d, the plan is %+v", from, next)
+		}
+	}
+}

@@ -23,7 +23,10 @@ func (t *trial) cutUnderTraffic() {
 	}
 	edge := pick(t.rand, served...)
 	path := p.Nodes[edge].Paths[0]
-	circuit, _, _ := strings.Cut(p.Links[path.Links[t.rand.IntN(len(path.Links)-1)]].Name, "/")
+	circuit, _, _ := strings.Cut(p.Links[path.Links[0]].Name, "/")
+	if !slices.Contains(coreCircuits, circuit) { // The edge has joined with a path of its own.
+		return
+	}
 	book := func(edge unit.NodeID, route plan.Path, share unit.Kbps) {
 		rate := p.WhollyBooked(route.Name, route.Links).Kbps / share
 		t.AskOn(t.Serving(edge), request{Op: call.Reserve, ID: t.name("real"), Path: route.Name, Rate: rate, TTL: p.MaxTTL, Wait: 100 * time.Millisecond}, func(*call.Answer) {})

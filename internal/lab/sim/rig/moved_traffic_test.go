@@ -123,7 +123,8 @@ func TestAMoreImportantClassComesBeforeWhatIsStranded(t *testing.T) {
 // The edge moves its film to the last resort, which is then cut too. The first repair changes no path's links.
 func TestAnEdgeThatStrandsAFilmAndDiesHasRoomAtTheRepair(t *testing.T) {
 	scriptOn(t, twoHubs, 2, func(s *stage) {
-		s.bookFilm()
+		const film = 900 * unit.Mbps
+		s.obtain(time.Second, "a film", silentEast, s.request("vod", film, 2*time.Minute))
 		for _, name := range []string{"CROSS", "EAST", "LAST"} {
 			s.orderOutage(name, false)
 			s.Run(2 * time.Second)
@@ -131,7 +132,12 @@ func TestAnEdgeThatStrandsAFilmAndDiesHasRoomAtTheRepair(t *testing.T) {
 		}
 		s.Machines[silentEast].PowerOff()
 		s.orderOutage("EAST", true)
-		s.expectRoomBesideFilm(liveEast, "after the repair")
+		if room := s.roomAt(liveEast); room > unit.Gbps-film {
+			s.failf(check.Overbooked, "after the repair, the east books %d kbps beside the film", room)
+		}
+		s.Run(2*time.Minute + 25*time.Second)
+		s.settleDetours()
+		s.expectRoom(liveEast, unit.Gbps, "once the film has expired")
 	})
 }
 
