@@ -120,6 +120,26 @@ func TestAMoreImportantClassComesBeforeWhatIsStranded(t *testing.T) {
 	})
 }
 
+// Slack is dealt freely under a bar, since only moves and more important classes can spend it.
+func TestABarEndsOnceTheLinkFitsAndGivesAwayNoRoom(t *testing.T) {
+	scriptOn(t, narrowCross, 4, func(s *stage) {
+		s.bookFilm()
+		s.expectKept(false, liveWest, s.vod("tv", 300, 2*time.Minute))
+		leaving := s.expectKept(false, liveWest, s.vod("tv", 500, 2*time.Minute))
+		s.orderOutage("EAST", false)
+		s.Run(2 * time.Second)
+		s.ask(liveWest, call.Request{Op: call.Release, ID: leaving.ID})
+		for range 100 {
+			if s.ask(liveWest, s.request("vod", 310*unit.Mbps, time.Minute)).Outcome == call.OK {
+				s.failf(check.Overbooked, "the west books what the film takes")
+			}
+			s.Run(5 * time.Millisecond)
+		}
+		s.Run(2 * time.Second)
+		s.expectRoom(liveWest, 300*unit.Mbps, "once the link fits")
+	})
+}
+
 // The edge moves its film to the last resort, which is then cut too. The first repair changes no path's links.
 func TestAnEdgeThatStrandsAFilmAndDiesHasRoomAtTheRepair(t *testing.T) {
 	scriptOn(t, twoHubs, 2, func(s *stage) {
