@@ -260,6 +260,7 @@ The [bug stories](bugs/README.md) have an index of their own, and [experiments](
 - [Refused ids, for the planner](refused-ids.md). Recording each rejected id once, to show which links need upgrading.
 - [The cluster knows its outages](outages.md). The cluster routes around cuts by itself.
 - [Room for a silent edge's detour](a-silent-edges-detour.md). Counting a dead edge's traffic on the links that it has moved to.
+- [Room for traffic that has moved](room-for-moved-traffic.md). Keeping it until an edge has left nothing behind, and not only until it has heard.
 - [Outlooks: turns after a cut, and room ahead of a planned one](outlooks.md). Edges tell each other, through the steward, what they have yet to move.
 - [Renaming, removing and forgetting links](renaming-links.md). Why a rename once overbooked a fibre, and what prevents it.
 

@@ -99,6 +99,10 @@ A story is listed once, under the subject of its title.
 
 ## Fibre cuts, classes and giving way
 
+- [A move that waited for its turn lost its room](a-waiting-move-lost-its-room.md)
+- [A fence stayed on the cut circuit](a-fence-stayed-on-the-cut-circuit.md)
+- [A path that came back had no room for a dead edge](a-path-that-came-back-had-no-room.md)
+- [`apply --yes` replaced a link under a stranded film](apply-replaced-a-link-under-a-stranded-film.md)
 - [A change of group undid a refusal](a-change-of-group-undid-a-refusal.md)
 - [A crash at the end of a brief cut left a listing stranded](listing-stranded-after-a-crash.md)
 - [A cut ended sessions for want of memory](a-cut-ended-sessions-for-want-of-memory.md)
