@@ -4,6 +4,7 @@ package fsync
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -34,10 +35,27 @@ func Replace(path string, data []byte, mode os.FileMode) (err error) {
 	if syscall.Stat(path, &old) == nil {
 		_, _ = f.Chown(-1, int(old.Gid)), f.Chown(int(old.Uid), -1) // Any member may set the group, but only root the owner.
 	}
-	if _, err := f.Write(data); err != nil {
-		return err
+	return Commit(f, data)
+}
+
+// Pending is a file that has yet to take another's place, as a renameio.PendingFile is.
+type Pending interface {
+	io.WriterAt
+	Sync() error
+	CloseAtomicallyReplace() error // It syncs first.
+}
+
+// Commit writes and syncs a file twice before it takes its place. A drive may drop one sync, and the earlier file is then gone too.
+func Commit(f Pending, data []byte) error {
+	for _, sync := range []func() error{f.Sync, f.CloseAtomicallyReplace} {
+		if _, err := f.WriteAt(data, 0); err != nil {
+			return err
+		}
+		if err := sync(); err != nil {
+			return err
+		}
 	}
-	return f.CloseAtomicallyReplace()
+	return nil
 }
 
 // Folder is Paths for a folder and what it holds, down to so many levels.

@@ -13,6 +13,7 @@ import (
 
 	"headroom/internal/core/disk"
 	"headroom/internal/core/unit"
+	"headroom/internal/host/fsync"
 	"headroom/internal/host/wal"
 )
 
@@ -208,10 +209,7 @@ func (d *Data) writeStamp(s *stamp) (fileIdentity, error) {
 		return fileIdentity{}, err
 	}
 	s.File.Changed = 0
-	if _, err := f.Write(jsonOf(s)); err != nil {
-		return fileIdentity{}, err
-	}
-	if err := errors.Join(f.CloseAtomicallyReplace(), d.lock.Sync()); err != nil {
+	if err := errors.Join(fsync.Commit(f, jsonOf(s)), d.lock.Sync()); err != nil {
 		return fileIdentity{}, err
 	}
 	return identify(path)

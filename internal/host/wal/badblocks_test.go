@@ -98,3 +98,19 @@ func TestKnownIssueABadBlockThatMayHoldARecordKeepsANodeDown(t *testing.T) {
 		}
 	})
 }
+
+// It may be the only copy that is left of its edge's log.
+func TestAnUnusedBadBlockDoesNotCostABackupItsCopy(t *testing.T) {
+	r := newRig(t, 1)
+	r.give(100, false, false)
+	r.mustSave()
+	copied := filepath.Join("logs", nameOf(backupLog))
+	segment, size := filepath.Base(r.w.current().path), r.w.current().size
+	r.must(errors.Join(r.fs.Rename(testLog, copied), r.fs.SyncDir("logs")))
+	s, logs, err := open(Config{Dir: "logs", Log: quiet, SkimBackups: true}, withBadBlock(r.fs, filepath.Join(copied, segment), size-blockSize))
+	r.must(err)
+	if c := logs[backupLog]; c.Damaged || !sameFrames(c.Frames, r.given) {
+		t.Errorf("the start finds %+v", c)
+	}
+	r.must(s.Close())
+}

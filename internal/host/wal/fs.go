@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // fileSystem is all that the package asks of the machine. Tests use one that fails and loses power.
@@ -19,7 +21,7 @@ type fileSystem interface {
 	Open(path string) (file, error)
 	ReadFile(path string, into []byte) ([]byte, error) // It overwrites into, if that has room.
 	ReadHead(path string, bytes int) ([]byte, error)   // It gives fewer only if the file has no more.
-	ReadBlock(path string, at int) ([]byte, error)     // Likewise.
+	ReadBlock(path string, at int) ([]byte, error)     // Likewise. It fails only if that very block does.
 	Rename(from, to string) error
 	RemoveAll(path string) error
 	Free(dir string) int // So many more bytes fit on its disk.
@@ -88,13 +90,23 @@ func (osFileSystem) ReadHead(path string, bytes int) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(f, int64(bytes)))
 }
 
+// ReadBlock passes the page cache by, since that reads up to hundreds of blocks as one, and fails them all for one that is bad.
 func (osFileSystem) ReadBlock(path string, at int) ([]byte, error) {
-	f, err := os.Open(path)
+	f, err := openUncached(path)
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	return io.ReadAll(io.NewSectionReader(f, int64(at), blockSize))
+	aligned, err := unix.Mmap(-1, 0, blockSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = unix.Munmap(aligned) }()
+	n, err := unix.Pread(int(f.Fd()), aligned, int64(at)) // After a short block, ReadAt would go on at an offset that is not aligned.
+	if err != nil {
+		return nil, &os.PathError{Op: "read", Path: path, Err: err}
+	}
+	return slices.Clone(aligned[:n]), nil
 }
 
 func (osFileSystem) List(dir string) ([]string, error) {

@@ -73,7 +73,7 @@ func (s *Store) openAtStart(id disk.LogID) (w *writer, c disk.Contents, err erro
 		}
 		return err
 	}
-	if err = patiently(try); errors.Is(err, syscall.EIO) {
+	if err = patiently(try); errors.Is(err, syscall.EIO) || c.Unread {
 		if blocks := clearBadBlocks(s.fs, s.dirOf(id)); blocks > 0 {
 			s.config.Log.Warn("the disk has bad blocks, which held nothing; replace it", "log", nameOf(id), "blocks", blocks)
 			err = patiently(try)

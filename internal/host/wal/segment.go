@@ -91,15 +91,17 @@ func createWhole(fs fileSystem, path string, fill func(file) error) (file, error
 	return f, nil
 }
 
+// fill saves the header twice. A drive may drop one sync, and a file with no header would pass for a damaged part of the log.
 func (s *segment) fill(f file, rest func()) error {
-	if err := f.Put(span{data: segmentHeader(formatVersion, s.marker, s.size)}); err != nil {
-		return err
-	}
 	if err := fillWithZeros(f, segmentOverhead, s.size, rest); err != nil {
 		return err
 	}
 	blank := new(piece) // This seal says nothing, but gives the marker if the header's block is lost.
-	return f.Save(span{blank.appendTo(nil, s.marker), blockSize}, span{})
+	header, seal := span{data: segmentHeader(formatVersion, s.marker, s.size)}, span{blank.appendTo(nil, s.marker), blockSize}
+	if err := f.Save(header, seal); err != nil {
+		return err
+	}
+	return f.Save(header, seal)
 }
 
 // fillWithZeros writes all of a file but its first few bytes, and calls rest between the steps.
