@@ -117,8 +117,11 @@ func (p *proposal) derive(old *plan.Plan, _ []string) (*plan.Plan, error) {
 	if err := loopback.AssignAddresses(old, next); err != nil {
 		return nil, err
 	}
-	if len(placement.Compare(old, next)) == 0 {
+	if len(placement.Compare(old, next)) == 0 && placement.SameTopology(old, next) {
 		return old, nil // Only addresses differed, which a local cluster ignores.
+	}
+	if p.next != nil && !placement.SameTopology(p.old, old) { // The file states everything, so it would undo that change.
+		return nil, errCameFirst(old)
 	}
 	return next, placement.CheckSize(next)
 }

@@ -141,7 +141,11 @@ func (c *planChange) checkStillDue(old *plan.Plan) error {
 		c.diff = diff
 	}
 	if !slices.Equal(c.diff, diff) || c.open != nil && old.Rank().After(*c.open) {
-		return fmt.Errorf("another change came first, or has replaced this one (version %d, by token %q); run the command again to see the difference now", old.Version, old.Author)
+		return errCameFirst(old)
 	}
 	return nil
+}
+
+func errCameFirst(now *plan.Plan) error {
+	return fmt.Errorf("another change came first, or has replaced this one (version %d, by token %q); run the command again to see the difference now", now.Version, now.Author)
 }

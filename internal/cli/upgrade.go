@@ -54,7 +54,7 @@ func (a *admin) finishUpgrade(yes bool) error {
 	case len(fleet.Unreachable) > 0:
 		return fmt.Errorf("every node must say what it supports, and these do not answer: %s; start or retire them", someOf(fleet.Unreachable))
 	case plan.Features(fleet.SupportedFeatures) < plan.SupportedFeatures && seen.PredatesBase():
-		return fmt.Errorf("the nodes run an earlier release at feature version %d, which this release cannot join; bring them all to 0.8.0 and run finish-upgrade with that release's command, "+
+		return fmt.Errorf("the nodes run an earlier release at feature version %d, which this release cannot join; upgrade them one release at a time, and run finish-upgrade with that release's command after each, "+
 			"or stop them all and start them on this release", seen.Features)
 	case plan.Features(fleet.SupportedFeatures) < plan.SupportedFeatures:
 		return fmt.Errorf("some nodes still run a release that supports only feature version %d; 'headroom status' counts them", fleet.SupportedFeatures)

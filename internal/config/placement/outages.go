@@ -38,6 +38,10 @@ type OutageOrder struct {
 	Alarm string        // An end that gives it is only for that alarm's outage,
 	Hold  time.Duration // which lasts this much longer, in case the alarm comes back.
 	Link  string        // In place of Name: the outage is that of this link's circuit, while the link is declared down.
+
+	// Declared is the time of the steward's latest word on Link, or zero if it has none. A steward can lose its books,
+	// so an end counts only if its word is later than the one that made the outage.
+	Declared unit.Time
 }
 
 // OrderOutages returns the plan in which the orders have been carried out, or old itself if they change nothing.
@@ -158,7 +162,7 @@ func (l *outageList) fullName(o OutageOrder) (string, error) {
 }
 
 func (l *outageList) add(o OutageOrder) error {
-	made := plan.Outage{Name: o.Name, From: max(o.From, l.now), Until: o.Until, Author: l.author, MadeAt: l.now, Alarm: o.Alarm, Link: o.Link}
+	made := plan.Outage{Name: o.Name, From: max(o.From, l.now), Until: o.Until, Author: l.author, MadeAt: cmp.Or(o.Declared, l.now), Alarm: o.Alarm, Link: o.Link}
 	if made.Over(made.From) {
 		return fmt.Errorf("the outage would end at %s, which is not after its start at %s", timeText(made.Until), timeText(made.From))
 	}
@@ -182,7 +186,7 @@ func (l *outageList) add(o OutageOrder) error {
 func (l *outageList) end(o OutageOrder) {
 	meant := func(has plan.Outage) bool {
 		switch {
-		case has.Name != o.Name, o.Alarm != "" && has.Alarm != o.Alarm, o.Link != "" && has.Link != o.Link:
+		case has.Name != o.Name, o.Alarm != "" && has.Alarm != o.Alarm, o.Link != "" && (has.Link != o.Link || has.MadeAt >= o.Declared):
 			return false
 		case o.From != 0:
 			return has.From == o.From

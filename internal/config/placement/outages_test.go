@@ -117,8 +117,20 @@ func TestACircuitIsOutWhileEitherOfItsLinksIsDeclaredDown(t *testing.T) {
 		{placement.OutageOrder{Link: "A/a"}, "A/a A/hub"},
 		{placement.OutageOrder{Name: "A", End: true}, ""},
 	} {
+		step.order.Declared = dusk + unit.Time(i)
 		if p = ordered(t, p, dusk+unit.Time(i), step.order); outIn(p) != step.out {
 			t.Fatalf("after step %d, %q is out", i, outIn(p))
+		}
+	}
+}
+
+// The copy is made well after the word, so a link-up can come between the two.
+func TestOnlyALaterWordEndsADeclaredOutage(t *testing.T) {
+	down := dusk - 10
+	cut := ordered(t, placement.Found(routed(t, ringInventory), "test"), dusk, placement.OutageOrder{Link: "A/a", Declared: down})
+	for word, ends := range map[unit.Time]bool{0: false, down - 1: false, down + 1: true} {
+		if next := ordered(t, cut, dusk+1, placement.OutageOrder{Link: "A/a", End: true, Declared: word}); (len(next.Outages) == 0) != ends {
+			t.Errorf("a word from %d leaves %v", word, next.Outages)
 		}
 	}
 }
@@ -129,7 +141,7 @@ func TestADeclaredOutageFollowsItsLinksName(t *testing.T) {
 	if err != nil || outIn(renamed) != "Z/a Z/hub" {
 		t.Fatalf("the outage is lost: %v", err)
 	}
-	if mended := ordered(t, renamed, dusk, placement.OutageOrder{Link: "Z/a", End: true}); len(mended.Outages) > 0 {
+	if mended := ordered(t, renamed, dusk, placement.OutageOrder{Link: "Z/a", End: true, Declared: dusk + 1}); len(mended.Outages) > 0 {
 		t.Errorf("link-up leaves %v", mended.Outages)
 	}
 }

@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"headroom/internal/core/ledger"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
 )
 
 // SetLinkDown proposes that a link is cut, or mended, and reports whether it is one of this
@@ -41,6 +43,25 @@ func (l *leader) setState(state wire.LinkState) bool {
 		}
 	}
 	return true
+}
+
+// recallStates takes a word back from the outage that it has caused, in case the books have been lost since.
+func (a *adoption) recallStates() work.Job {
+	declared := map[string]unit.Time{}
+	for _, o := range a.plan.Outages {
+		if o.Link != "" {
+			declared[o.Link] = o.MadeAt
+		}
+	}
+	if len(declared) == 0 {
+		return work.InOrder()
+	}
+	return a.eachLink(func(id unit.LinkID, link *plan.Link) {
+		if at, down := declared[link.Name]; down && link.Capacity > 0 && !a.ahead.State(id).DownIn(a.plan) {
+			a.sendPiece() // The books must have the link first.
+			a.setState(wire.LinkState{Link: id, Down: true, At: at, Reuses: link.Reuses})
+		}
+	})
 }
 
 // unheard lists the edges that may still have bookings that go by the state before a link's latest. Only a plan with protect lists has a use for that.

@@ -19,7 +19,7 @@ import (
 
 // With an inventory, each link that is declared down at its steward gives its circuit an outage. The steward's word is the
 // truth, and the Arbiter's leader copies it. So link-down still needs only the link's steward, and a copy that is late,
-// lost or repeated does no harm.
+// lost or repeated does no harm. A steward that has lost its word takes it back from the copy.
 
 const (
 	// reroutePatience leaves a command the time to hear that its links are declared.
@@ -106,8 +106,8 @@ func (s *Service) readDeclarations(ctx context.Context, p *plan.Plan, names []st
 		if failed = cmp.Or(failed, err); err != nil {
 			continue
 		}
-		for _, l := range part.links {
-			orders = append(orders, placement.OutageOrder{Link: l.Name, End: !slices.Contains(h.Down, l.Name)})
+		for _, l := range h.Basis.Links {
+			orders = append(orders, placement.OutageOrder{Link: l.Name, End: !slices.Contains(h.Down, l.Name), Declared: l.DeclaredAt})
 		}
 	}
 	return orders, failed

@@ -1,7 +1,10 @@
 package outages
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -73,4 +76,29 @@ func TestLinkDownNeedsOnlyItsOwnStewardAndThePathsFollowLater(t *testing.T) {
 	}
 	c.prints(fmt.Sprintf("B%d/%s", number, edge), "get", "film", "--edge", edge)
 	c.await(fmt.Sprint("A", number), 1, func(o *v1.Outage) bool { return o.Link == link })
+}
+
+// No path uses the direction that is declared, so no edge gives the rebuilt steward its word back.
+func TestAnOutageOutlastsTheBooksInWhichItsLinkWasDeclared(t *testing.T) {
+	t.Parallel()
+	c := cluster{rig.StartCluster(t, strings.Replace(inventory, ", {id: s2}, {id: s3}", "", 1)), t}
+	c.prints("A3/w1", "reserve", "film", "--edge", "w1", "--path", "vod", "--rate", "5Mbps", "--ttl", "10m")
+	c.Headroom("link-down", "A3/west")
+	c.prints("B3/w1", "get", "film", "--edge", "w1")
+	status, err := c.Client("e1").Status.GetCluster(t.Context(), &v1.GetClusterRequest{})
+	rig.Check(t, err)
+	for _, action := range []workload.Action{workload.Kill, workload.Wipe, workload.Restart} {
+		c.Do(action, "s1")
+	}
+	for _, s := range status.Stewards {
+		c.Headroom("refound", s.Id, "--yes")
+	}
+	rig.Eventually(t, func() error {
+		rig.Check(t, rig.Unless(len(c.outages()) == 1, "the outage has ended"))
+		log, err := os.ReadFile(filepath.Join(c.Dir, "nodes", "s1", "edge.log"))
+		return errors.Join(err, rig.Unless(strings.Count(string(log), "link=A3/west down=true") == 2, "its steward has not been told again"))
+	})
+	c.prints("B3/w1", "get", "film", "--edge", "w1")
+	c.Headroom("link-up", "A3/west")
+	c.prints("A3/w1", "get", "film", "--edge", "w1")
 }

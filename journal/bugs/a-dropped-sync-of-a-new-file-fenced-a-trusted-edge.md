@@ -1,0 +1,15 @@
+# A dropped sync of a new file fenced a trusted edge
+
+**Found by** a model tester, on a drive that dropped the data of one sync.
+
+**How it showed.** The drop struck a spare segment, which held no record, or the stamp. After a later power loss the edge did not go on alone, and was fenced. A trusted disk is promised to survive one dropped sync.
+
+**Cause.** Only frames were saved twice. A segment with no header passes for a damaged part of its log, and an unreadable stamp for a copied folder.
+
+**Fix.** A new segment's header, and every file that replaces another, are written and synced twice.
+
+**Rejected.** A start could pass over a segment that is all zeros. But a segment whose records were lost with it looks the same.
+
+**Cost.** One more sync for each new segment, stamp or replaced file. None is on a request's path. A volume of older events still has one sync, since it has a checksum, and the backups have it too.
+
+**Test.** `TestADroppedSyncOfANewSegmentDamagesNoLog` and `TestAFileOutlastsOneDroppedSync`.
