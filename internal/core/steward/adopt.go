@@ -100,8 +100,8 @@ type adoption struct {
 // before its link is raised, and an old one until those that replace it do.
 func (a *adoption) job() work.Job {
 	return work.InOrder(
-		a.eachDetour(), a.eachLink(a.openLink), a.recallStates(), work.Each(a.plan.Limits, a.setLimit), a.eachLink(a.resizeLink),
-		work.Each(append([]*ledger.Link(nil), a.ahead.Limits()...), a.dropLimit), a.eachResident(), a.finish,
+		a.eachDetour(), a.eachLink(a.openLink), work.Each(a.plan.Limits, a.setLimit), a.eachLink(a.resizeLink),
+		work.Each(append([]*ledger.Link(nil), a.ahead.Limits()...), a.dropLimit), a.eachResident(), a.finish, a.recallStates(),
 	)
 }
 

@@ -58,7 +58,6 @@ func (a *adoption) recallStates() work.Job {
 	}
 	return a.eachLink(func(id unit.LinkID, link *plan.Link) {
 		if at, down := declared[link.Name]; down && link.Capacity > 0 && !a.ahead.State(id).DownIn(a.plan) {
-			a.sendPiece() // The books must have the link first.
 			a.setState(wire.LinkState{Link: id, Down: true, At: at, Reuses: link.Reuses})
 		}
 	})
