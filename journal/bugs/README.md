@@ -99,13 +99,11 @@ A story is listed once, under the subject of its title.
 
 ## Fibre cuts, classes and giving way
 
-- [A move that waited for its turn lost its room](a-waiting-move-lost-its-room.md)
-- [A fence stayed on the cut circuit](a-fence-stayed-on-the-cut-circuit.md)
-- [A path that came back had no room for a dead edge](a-path-that-came-back-had-no-room.md)
-- [`apply --yes` replaced a link under a stranded film](apply-replaced-a-link-under-a-stranded-film.md)
 - [A change of group undid a refusal](a-change-of-group-undid-a-refusal.md)
 - [A crash at the end of a brief cut left a listing stranded](listing-stranded-after-a-crash.md)
 - [A cut ended sessions for want of memory](a-cut-ended-sessions-for-want-of-memory.md)
+- [A failed scrape ended an outage](a-failed-scrape-ended-an-outage.md)
+- [A fence stayed on the cut circuit](a-fence-stayed-on-the-cut-circuit.md)
 - [A fleet that is put back forgets a `link-down` (open)](put-back-forgets-link-down.md)
 - [A Go client's refused sessions starved its sound ones](refused-sessions-starve-sound-ones.md)
 - [A large session gave way for a small lack](a-large-session-gave-way-for-a-small-lack.md)
@@ -114,6 +112,9 @@ A story is listed once, under the subject of its title.
 - [A move escaped a forfeit](a-move-escaped-a-forfeit.md)
 - [A move held an empty link behind a long refusal](a-move-held-an-empty-link-behind-a-long-refusal.md)
 - [A move showed terms that were never booked](a-move-showed-terms-that-were-never-booked.md)
+- [A move that waited for its turn lost its room](a-waiting-move-lost-its-room.md)
+- [A path that came back had no room for a dead edge](a-path-that-came-back-had-no-room.md)
+- [A refounding ended an outage](a-refounding-ended-an-outage.md)
 - [A rename without `was` overbooked its fibre](a-rename-without-was-overbooked.md)
 - [A reroute overlooked an edge that had just died](reroute-overlooks-an-edge-that-just-died.md)
 - [A reroute was taken for a swap of names](reroute-is-taken-for-a-swap-of-names.md)
@@ -129,6 +130,7 @@ A story is listed once, under the subject of its title.
 - [An edge could spend the copy with which a new class limit starts](a-new-limits-copy-could-be-spent.md)
 - [An edge's clean restart made a session give way in vain](a-clean-restart-lost-the-choice-of-who-gives-way.md)
 - [An urgent move starved beside lesser sessions](an-urgent-move-starved-beside-lesser-sessions.md)
+- [`apply --yes` replaced a link under a stranded film](apply-replaced-a-link-under-a-stranded-film.md)
 - [Doomed sessions starved those of a mended link](doomed-sessions-starved-a-mended-links.md)
 - [Groups took memory that nothing had counted](groups-take-uncounted-memory.md)
 - [Idle edges' standbys keep a small link under 95%](standbys-strand-a-link.md)
@@ -159,6 +161,7 @@ A story is listed once, under the subject of its title.
 - [A copied folder was never synced](a-copied-folder-was-never-synced.md)
 - [A damaged spare segment sets its whole log aside](a-damaged-spare-condemns-its-log.md)
 - [A draining edge stayed trusted after `trust_disk` was withdrawn](draining-edge-stays-trusted.md)
+- [A dropped sync of a new file fenced a trusted edge](a-dropped-sync-of-a-new-file-fenced-a-trusted-edge.md)
 - [A forgotten run hides a release](a-forgotten-run-hides-a-release.md)
 - [A hung disk held up SIGTERM](a-hung-disk-held-up-sigterm.md)
 - [A log spoke for more than it knew, and its doubts outlasted better evidence](a-log-speaks-for-too-much.md)
@@ -200,6 +203,7 @@ A story is listed once, under the subject of its title.
 - [Each failed write cost a segment](each-failed-write-cost-a-segment.md)
 - [Founders and backups were chosen among nodes that did not run](work-for-nodes-that-do-not-run.md)
 - [On a disk that something else had filled, the logs gave their spares to nobody](spares-given-to-nobody.md)
+- [One bad block failed hundreds](one-bad-block-failed-hundreds.md)
 - [One dropped sync passed for a torn end](one-dropped-sync-passed-for-a-torn-end.md)
 - [One flipped bit discarded sound admits](one-flipped-bit-discarded-sound-admits.md)
 - [Quick breaks took an edge's incarnations ever further ahead of its clock](quick-breaks-ran-ahead-of-the-clock.md)
@@ -208,11 +212,11 @@ A story is listed once, under the subject of its title.
 - [Sessions lapse on a link that drained while its edge was cut off](a-cut-before-a-power-loss.md)
 - [Seven power losses fence off an almost empty link (open)](many-power-losses-fill-an-empty-link.md)
 - [Snapshots piled up for a hung disk](snapshots-piled-up-for-a-hung-disk.md)
+- [The journal harmed more than a log did](the-journal-harmed-more-than-a-log.md)
 - [The sound part of a corrupt log or copy was given up](the-sound-part-of-a-corrupt-log-was-given-up.md)
 - [Trust that had been withdrawn still counted as a proof](withdrawn-trust-is-believed.md)
 - [Two halves superseded each other for ever](two-halves-superseded-each-other.md)
 - [What a failing disk still costs](what-a-failing-disk-still-costs.md)
-- [The journal harmed more than a log did](the-journal-harmed-more-than-a-log.md)
 
 ## Backups and their copies
 
@@ -757,6 +761,7 @@ A story is listed once, under the subject of its title.
 - [`apply` moved sessions to links that could not take them, without asking](apply-strands-on-frozen-or-unheard-links.md)
 - [`apply` overlooked frozen quota in two more places](apply-overlooks-frozen-quota.md)
 - [`apply` strands sessions without asking](apply-strands-unasked.md)
+- [`apply` undid a change that printed nothing](apply-undid-a-change-that-printed-nothing.md)
 - [Commands succeed with nothing committed, land late, or land twice](orders-lost-late-or-twice.md)
 - [Commands through a node with an old plan crashed it, or left nodes out](commands-through-a-node-with-an-old-plan.md)
 - [Ducts with semicolons hid a cut circuit](ducts-with-semicolons-hide-a-cut-circuit.md)
