@@ -34,7 +34,7 @@ nothing. It then goes on with its own log, and no fence. For a copy of a trusted
 until the original's lease is over, unless you give --never-again.
 
 TARGET may also be region:NAME or all. Use all after you have moved most of a steward's members at once.
-If both edges and members of such a target are waiting, name them one by one, or give --disk-intact.
+If an edge of such a target waits for a backup, name the edges or the steward, or give --disk-intact.
 If a node and a steward have the same name, write edge:NAME or steward:NAME.
 
 The steps are in docs/operating/incidents/no-leader.md and docs/operating/incidents/waiting-for-a-backup.md.`,

@@ -43,15 +43,14 @@ func (a *admin) draftAttestations(cluster *v1.GetClusterResponse, target string,
 	if err != nil && oneEdge && len(edges) == 1 { // Of many, or of a pair, some are expected to be dark.
 		return nil, err
 	}
-	// To pick one meaning would leave the other for a repeat of the same command.
-	memberWaits := func(e *v1.EdgeSummary) bool { return waitsAsMember(cluster, e.Id) }
-	if !oneEdge && !intact && len(awaited) > 0 && slices.ContainsFunc(edges, memberWaits) {
-		return nil, fmt.Errorf("%s may mean either the edges that wait for backups, or the members that wait for your word on their disks, so nothing was changed; "+
+	// Whoever means the members, or repeats the command that has vouched for them, must lose no backup by it.
+	if !oneEdge && !intact && len(awaited) > 0 {
+		return nil, fmt.Errorf("%s includes edges that wait for their backups, so nothing was changed; "+
 			"to give up backups, name each edge (%s); to vouch for members, name their steward, which 'headroom status' gives", target, someOf(slices.Sorted(maps.Keys(awaited))))
 	}
 	choice := operator.AttestChoice{Members: !oneEdge, DiskIntact: intact}
 	for _, e := range edges {
-		if order := choice.Order(e.Id, awaited[e.Id], memberWaits(e)); order != nil {
+		if order := choice.Order(e.Id, awaited[e.Id], waitsAsMember(cluster, e.Id)); order != nil {
 			orders = append(orders, order)
 		}
 	}

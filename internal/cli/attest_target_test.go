@@ -61,17 +61,17 @@ func TestAttestVouchesForNoMoreThanItWasTold(t *testing.T) {
 	}
 }
 
-func TestAttestRefusesATargetThatMayMeanBackupsOrDisks(t *testing.T) {
+func TestAttestGivesUpBackupsOnlyForAnEdgeThatIsNamed(t *testing.T) {
 	edge, steward := &v1.EdgeSummary{Id: "e1", Region: "north", Answers: true, AwaitedBackups: []string{"dark"}}, &v1.Steward{Id: "s"}
 	cluster := &v1.GetClusterResponse{Stewards: []*v1.Steward{steward}, Edges: []*v1.EdgeSummary{edge}}
-	for _, target := range []string{"all", "region:north"} {
-		steward.Waiting = []string{edge.Id}
-		if orders, err := new(admin).draftAttestations(cluster, target, false); err == nil || orders != nil {
-			t.Errorf("%s gives the orders %v, whose repeat would vouch for a disk", target, orders)
+	for _, steward.Waiting = range [][]string{{edge.Id}, nil} {
+		for _, target := range []string{"all", "region:north"} {
+			if orders, err := new(admin).draftAttestations(cluster, target, false); err == nil || orders != nil {
+				t.Errorf("while the members %v wait, %s gives the orders %v", steward.Waiting, target, orders)
+			}
 		}
-		steward.Waiting = nil
-		if orders, err := new(admin).draftAttestations(cluster, target, false); err != nil || len(orders) != 1 || orders[0].Disk != v1.Disk_DISK_UNSPECIFIED {
-			t.Errorf("with no member waiting, %s gives %v, %v", target, orders, err)
+		if orders, err := new(admin).draftAttestations(cluster, edge.Id, false); err != nil || len(orders) != 1 || orders[0].Disk != v1.Disk_DISK_UNSPECIFIED {
+			t.Errorf("while the members %v wait, the edge's name gives %v, %v", steward.Waiting, orders, err)
 		}
 	}
 }
