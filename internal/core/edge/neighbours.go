@@ -12,7 +12,7 @@ import (
 
 // Judged reports whether the disk has all that the edge makes of its disk.Origin.
 func (r *Runner) Judged() bool {
-	return r.starting != nil && r.starting.AwaitsBinding() || r.standby != nil && r.standby.Wrote() ||
+	return r.starting != nil && r.starting.AwaitsBinding() || r.standby != nil && r.standby.Wrote() && r.half.putBack == nil ||
 		r.edge != nil && r.edge.log.Synced() >= r.edge.startRecord
 }
 

@@ -2,7 +2,6 @@ package edge
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"headroom/internal/core/commitlog"
@@ -29,6 +28,8 @@ type half struct {
 
 	yielded  bool            // A start has found that it could only break, and the log has not been replaced since.
 	givenUp  *unit.RunNumber // An operator has done without the other machine's log, and the next shift is to know.
+	ceded    unit.RunNumber  // The next shift is to know this too. See wire.Mirrored.
+	putBack  *unit.Time      // Likewise, until the edge has broken for it.
 	leaving  bool
 	relieved bool // It is stopping, and the other machine has the edge.
 }
@@ -53,7 +54,7 @@ func (r *Runner) standBy(own *durable.Replayed) {
 	}
 	r.standby = pair.NewStandby(pair.StandbyConfig{
 		Machine: r.machine, Partner: partner, Shift: wire.Shift(r.rand.Uint64() | 1), Env: r.env, Clock: r.clock, Pacer: r.pacer,
-		Plan: func() *plan.Plan { return r.plan }, Empty: r.pacedLog, Unsaved: r.env.unsaved, Space: r.diskSpace,
+		Plan: func() *plan.Plan { return r.plan }, Empty: r.pacedLog, Unsaved: r.env.unsaved, Space: r.diskSpace, Littered: r.disk.Littered,
 		Write: func(f disk.Frame) {
 			r.env.proves = true
 			r.env.Write(commitlog.ID, f)
@@ -61,12 +62,17 @@ func (r *Runner) standBy(own *durable.Replayed) {
 	}, own)
 	// What a running edge has learnt against its log holds of the other machine's too, so that must not continue.
 	r.standby.Insists, r.standby.GivenUp, r.half.givenUp = own.Refuted.Late, r.half.givenUp, nil
+	if r.disk.Origin == disk.PutBack && r.half.putBack == nil && r.plan.Allows(plan.MendedFeatures) {
+		r.half.putBack = new(own.State.Breaks.Gaps.Last().To)
+	}
+	r.standby.Cedes, r.standby.PutBack, r.half.ceded = r.half.ceded, r.half.putBack, 0
 	r.standby.Leaving, r.standby.Deposals, r.standby.Deposed = r.half.leaving, r.half.deposals, r.half.deposed
 }
 
 // endShift is for a process whose run has been opened.
 func (r *Runner) endShift() {
 	r.standby, r.half.yielded, r.half.deposed, r.half.openedAt = nil, false, false, r.clock.Mono()
+	r.half.putBack = nil
 	r.shelf.SetStandingBy(false)
 }
 
@@ -90,6 +96,9 @@ func (r *Runner) ReceivePartner(from unit.NodeID, m wire.Message) {
 		if !r.owesLastAnswers() { // Otherwise the next beat tells it again.
 			r.makeWay()
 		}
+	case r.edge != nil && r.edge.mustBreakFor(m):
+		r.env.Note("an operator has declared that the disk of the edge's other machine was put back, so this one may have gone back too")
+		r.DeclarePutBack()
 	case r.edge != nil:
 		r.edge.hearPair(from, m)
 	case r.standby != nil:
@@ -103,6 +112,13 @@ func (r *Runner) ReceivePartner(from unit.NodeID, m wire.Message) {
 			}
 		}
 	}
+}
+
+// mustBreakFor reports whether the other machine is declared put back, and no break of this log has answered that.
+// The two disks may have gone back together, and be declared in turn, each to copy the other's equally old log.
+func (e *Edge) mustBreakFor(message wire.Message) bool {
+	m, ok := message.(*wire.Mirrored)
+	return ok && m.PutBack != nil && e.state.Breaks.PutBackAt <= *m.PutBack && !e.frames.IsClosing()
 }
 
 // keepRefusal passes an entry of the boot mark on to the next run, be that in this process or on the other machine.
@@ -191,14 +207,20 @@ func (r *Runner) followLeader() {
 	if r.starting == nil {
 		r.state, r.half.yielded = s.Log().State, r.half.yielded && !s.Followed()
 	}
+	if r.half.putBack != nil && s.Followed() && s.Whole() && s.Log().State.Breaks.PutBackAt > *r.half.putBack {
+		r.half.putBack, s.PutBack = nil, nil
+	}
 	if r.starting == nil && !s.Led() && s.Settled() {
+		if !s.Whole() { // Only the disk has the log from before the refill.
+			r.restart()
+			return
+		}
 		own, d := s.Log(), r.disk
 		if s.Followed() {
 			d = start.Disk{Last: d.Last, Followed: true}
 		}
-		if !s.Whole() {
-			own, d.Littered = r.pacedLog(), true
-			own.State.Witnessed = slices.Clone(r.state.Witnessed)
+		if r.half.putBack != nil {
+			d.Refuted = start.PutBack
 		}
 		r.takeTime(own, false)
 		r.beginStart(own, d)
@@ -212,7 +234,7 @@ func (r *Runner) flushHalf() unit.Mono {
 	switch e := r.edge; {
 	case r.starting != nil && r.starting.Yielded():
 		r.env.Note("this start could only break, so it leaves the edge to the other machine")
-		r.half.yielded = true
+		r.half.yielded, r.half.ceded = true, r.starting.Ceded()
 		r.restart()
 		return now
 	case r.standby != nil:

@@ -131,6 +131,12 @@ type Mirrored struct {
 	// These say which of two that have no leader is to start.
 	Heard    Shift `pb:"7" since:"8"` // The message is no older than this shift of the receiver.
 	Starting bool  `pb:"9" since:"8"` // The sender has a run number, or will take one whatever the receiver does.
+
+	// Cedes is the number of the sender's last start. That could only break, and has left this to the receiver, whose log is better.
+	Cedes unit.RunNumber `pb:"20" since:"9"`
+	// PutBack is set if an operator has declared the sender's disk so, and the edge has yet to break for that.
+	// The last break that the declared log knew of ended then.
+	PutBack *unit.Time `pb:"21" since:"9"`
 }
 
 func init() {

@@ -28,6 +28,8 @@ type StandbyConfig struct {
 	Write   func(disk.Frame)  // It appends to the edge's log.
 	Unsaved func() int        // So many frames of that log wait for the disk.
 	Space   func() disk.Space // It is nil for a disk without limit.
+
+	Littered bool // Part of another log follows the disk's own, so no frame can be added to that.
 }
 
 // Standby is the machine that does not run its edge, for one shift. It follows the leader's log on its disk and in memory,
@@ -39,7 +41,8 @@ type Standby struct {
 	unreplayed  []disk.Frame
 	unsaved     []written
 	has, synced wire.Point
-	filling     bool // The log has been replaced, and its first trim is not yet synced.
+	filling     bool // The log is being replaced, and the new one's first trim is not yet synced.
+	keeps       bool // The disk has the old one until then.
 	fit         bool
 	followed    bool // A leader has found the log to be part of its own.
 	wrote       bool // Some of its frames are synced.
@@ -49,6 +52,8 @@ type Standby struct {
 	Starting bool            // It has a run number.
 	Insists  bool            // It starts whatever the other machine has.
 	GivenUp  *unit.RunNumber // It does so on an operator's word, which holds until a later run than this one is heard of.
+	Cedes    unit.RunNumber  // See wire.Mirrored.
+	PutBack  *unit.Time      // Likewise.
 	Leaving  bool
 	Deposals int  // It has been superseded so often since it last followed a leader.
 	Deposed  bool // It has neither led nor followed since the last time.
@@ -58,8 +63,9 @@ type Standby struct {
 	beats   int // The shift has lasted so long.
 	askedIn int // AskAnew began in this beat.
 	beatAt  unit.Mono
-	owes    bool   // The other machine is to be told how things stand,
-	refuse  uint32 // and that a Mirror of this attempt did not fit.
+	newest  unit.RunNumber // The start knows of no later run.
+	owes    bool           // The other machine is to be told how things stand,
+	refuse  uint32         // and that a Mirror of this attempt did not fit.
 }
 
 type written struct {
@@ -84,7 +90,7 @@ func (o *other) overtook(m *wire.Mirror) bool {
 // NewStandby begins a shift with the log that the disk has. SetFit must follow.
 func NewStandby(c StandbyConfig, log *durable.Replayed) *Standby {
 	s := &Standby{c: c, log: log}
-	if last, ok := log.Last(); ok {
+	if last, ok := log.Last(); ok && !c.Littered {
 		s.has, s.synced = pointOf(last), pointOf(last)
 	}
 	return s
@@ -148,7 +154,7 @@ func (s *Standby) hearLeader(m *wire.Mirror) {
 		return
 	}
 	if !s.other.overtook(m) {
-		s.other, s.unled, s.Deposals, s.Deposed, s.GivenUp = other{leads: m}, 0, 0, false, nil
+		s.other, s.unled, s.Deposals, s.Deposed, s.GivenUp, s.Cedes = other{leads: m}, 0, 0, false, nil, 0
 	}
 	s.owes = s.owes || m.For == 0 || m.For == s.c.Shift && len(m.Parts) == 0 // An answer would draw the frames away from a twin that they are for.
 	switch has, _ := s.points(); {
@@ -171,17 +177,35 @@ func (s *Standby) points() (has, synced wire.Point) {
 
 func (s *Standby) take(m *wire.Mirror) {
 	if s.followed = true; m.Afresh {
-		witnessed := s.log.State.Witnessed
-		s.log, s.unreplayed, s.filling, s.fit, s.synced = s.c.Empty(), nil, true, false, wire.Point{}
-		s.log.State.Witnessed = witnessed
-		clear(s.unsaved)
-		s.write(record.Erasure(), written{}, m.Twice)
+		s.beginRefill(m)
 	}
 	for _, p := range m.Parts {
 		s.has, s.unreplayed = pointOf(p), append(s.unreplayed, p.Frame)
 		s.write(p.Frame, written{s.has, p.Frame.Trim}, m.Twice)
 	}
 }
+
+// beginRefill leaves the log on the disk until the leader's has come whole, since the leader's disk may be lost first.
+// A disk that lacks the room for both gives its own up, unless the leader still counts on that.
+func (s *Standby) beginRefill(m *wire.Mirror) {
+	clear(s.unsaved)
+	hasLog := s.filling && s.keeps || !s.filling && len(s.log.State.Lineage) > 0
+	if s.keeps = hasLog && s.allowsMended() && (m.Waits || !s.crowded); !s.keeps {
+		s.write(record.Erasure(), written{}, m.Twice)
+	} else {
+		if !s.fit && !s.filling && s.log.Refuted.Why == "" { // The boot mark is about to vouch for the disk.
+			s.write(replaced.Frame(), written{}, m.Twice)
+		}
+		s.write(record.Refill(), written{}, m.Twice)
+	}
+	witnessed := s.log.State.Witnessed
+	s.log, s.unreplayed, s.filling, s.fit, s.synced = s.c.Empty(), nil, true, false, wire.Point{}
+	s.log.State.Witnessed = witnessed
+}
+
+var replaced = record.Refutation{Why: "the log could not be proven complete, and the edge's other machine had begun to replace it"}
+
+func (s *Standby) allowsMended() bool { return s.c.Plan().Allows(plan.MendedFeatures) }
 
 func (s *Standby) write(f disk.Frame, w written, twice bool) {
 	s.unsaved, f.Reserve, f.Twice = append(s.unsaved, w), s.log.SpaceWanted(), twice
@@ -243,14 +267,18 @@ func (s *Standby) tell() {
 		m.End = s.End()
 	}
 	if !s.Led() && s.couldStart() {
-		m.Heard, m.Starting = s.other.shift, s.Starting || s.insists()
+		m.Heard, m.Starting = s.other.shift, s.Starting || s.insists() || s.isCeded()
+	}
+	if s.allowsMended() {
+		m.Cedes, m.PutBack = s.Cedes, s.PutBack
 	}
 	s.owes, s.refuse = false, 0
 	s.c.Env.Send(s.c.Partner, m)
 }
 
-// couldStart is false while a start would wait for the clock. The other machine is then not to wait for this one.
-func (s *Standby) couldStart() bool { return s.c.Clock.Trusted() }
+// couldStart is false while a start would wait for the clock, or has yet to read the log that a refill has left.
+// The other machine then takes this one for silent.
+func (s *Standby) couldStart() bool { return s.c.Clock.Trusted() && (!s.filling || !s.keeps) }
 
 // End is where the Log ends, or the zero Mark unless it is whole.
 func (s *Standby) End() unit.Mark {
@@ -266,8 +294,9 @@ func (s *Standby) otherStarts() bool { return s.otherIdles() && s.other.idles.St
 // Dark reports whether nothing is heard of the other machine.
 func (s *Standby) Dark() bool { return !s.hears() }
 
-// Ground is what a start is to tell home.
-func (s *Standby) Ground() wire.Ground {
+// Ground is what a start is to tell home, given the latest run that it knows of.
+func (s *Standby) Ground(newest unit.RunNumber) wire.Ground {
+	s.newest = newest
 	// Two that do not hear each other would supersede each other's starts for ever, if neither gave the other time.
 	// That time doubles until it is enough for any break.
 	patience := beatsToOvertake << min(s.Deposals, 16)
@@ -276,6 +305,10 @@ func (s *Standby) Ground() wire.Ground {
 		return wire.GivesWay
 	case s.insists():
 		return wire.OtherIsLost
+	case s.isCeded():
+		return wire.OtherIsLost
+	case s.Ceding():
+		return wire.GivesWay
 	case s.otherStarts(), s.Leaving, !s.couldStart():
 	case s.log.State.Plan.After(s.c.Plan().Rank()): // That plan may have refounded home.
 	case s.precedes(s.fit):
@@ -287,6 +320,26 @@ func (s *Standby) Ground() wire.Ground {
 		return wire.GivesWay
 	}
 	return wire.OnlyHolder
+}
+
+// Ceding reports whether a start has left the edge to the other machine, which is starting or may be about to.
+func (s *Standby) Ceding() bool { return s.Cedes != 0 && s.hears() && s.unled < beatsToOvertake }
+
+// isCeded reports whether the other machine has left the edge to this one, and no run has taken a number since.
+func (s *Standby) isCeded() bool {
+	return s.otherIdles() && s.other.idles.Cedes >= max(s.newest, 1) && !s.Leaving
+}
+
+// OtherLog returns where the other machine's log ends, for a start that is about to break, and whether that is known or to be done without.
+// What a running edge has learnt against its log must end in its own break.
+func (s *Standby) OtherLog() (end unit.Mark, known bool) {
+	switch {
+	case s.Insists, !s.allowsMended():
+		return end, true
+	case s.otherIdles():
+		return s.other.idles.End, true
+	}
+	return end, s.other.gone || s.GivenUp != nil
 }
 
 func (s *Standby) insists() bool { return s.Insists || s.GivenUp != nil }

@@ -297,8 +297,11 @@ func InPlace() disk.Frame { return disk.Frame{Data: book.AppendNote(nil, NoteInP
 // Marked is InPlace for a log that the boot mark has proven. It is complete after a reboot too, even on a disk that is not trusted.
 func Marked() disk.Frame { return disk.Frame{Data: book.AppendNote(nil, NoteInPlace, []byte{1})} }
 
-// Erasure returns the frame that empties a standby's log. The leader's frames follow it from a base, and count
-// for nothing until a trim has dropped it.
+// Refill returns the frame that ends a standby's own log. The leader's frames follow it from a base, and count
+// for nothing until their trim has dropped it, together with that log.
+func Refill() disk.Frame { return disk.Frame{Data: Erasure().Data} }
+
+// Erasure is Refill for a log that is emptied at once.
 func Erasure() disk.Frame {
 	return disk.Frame{Base: true, Trim: true, Data: book.AppendNote(nil, NoteErased, nil)}
 }

@@ -61,7 +61,7 @@ func fromWriter(f disk.Frame) bool {
 	return tag == NoteWhole
 }
 
-func isErasure(f disk.Frame) bool {
+func beginsRefill(f disk.Frame) bool {
 	tag, _ := book.FirstNote(f.Data)
 	return tag == NoteErased
 }
@@ -74,8 +74,8 @@ func Shippable(f disk.Frame) bool {
 
 // Finished returns a log's frames without those of any Writer that did not finish, or of a leader's log that has come only in part.
 func Finished(log []disk.Frame) (kept []disk.Frame) {
-	if len(log) > 0 && isErasure(log[0]) {
-		log = slices.DeleteFunc(slices.Clone(log), Shippable)
+	if i := slices.IndexFunc(log, beginsRefill); i >= 0 {
+		log = slices.Concat(log[:i], slices.DeleteFunc(slices.Clone(log[i:]), Shippable))
 	}
 	var whole []disk.Frame
 	for _, f := range log {

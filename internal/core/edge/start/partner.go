@@ -1,6 +1,7 @@
 package start
 
 import (
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -10,7 +11,9 @@ import (
 
 // Partner is what a start knows of the edge's other machine.
 type Partner interface {
-	Ground() wire.Ground
+	Ground(newest unit.RunNumber) wire.Ground
+	OtherLog() (end unit.Mark, known bool)
+	Ceding() bool                   // It reports whether an earlier start has left the edge to the other, which may yet take it.
 	Outdated(newest unit.RunNumber) // It takes the news that another run has taken a number since.
 	AskAnew() (waits bool)          // It forgets the other's word from before this start's number, and reports whether a later one may yet come.
 	MayBreak() bool                 // It reports whether the other is known to have no better log, or has been given up.
@@ -19,15 +22,37 @@ type Partner interface {
 // Fit reports whether the start would continue the disk's log, as far as no other node objects.
 func (m *Machine) Fit() bool {
 	own, d := m.c.Own.State, &m.c.Disk
-	return len(own.Lineage) > 0 && !d.Littered && d.judge(own, m.trusted()).Kind != view.Broke
+	return len(own.Lineage) > 0 && d.judge(own, m.trusted()).Kind != view.Broke
 }
 
 // Yielded reports whether the start has ended without an outcome, for the other machine to try.
-func (m *Machine) Yielded() bool { return m.phase == yielded }
+func (m *Machine) Yielded() bool { return m.phase == yielded || m.phase == ceded }
+
+// Ceded returns the start's number if it has yielded to a better log, which home may not know as a holder's. Otherwise it returns zero.
+func (m *Machine) Ceded() unit.RunNumber {
+	if m.phase != ceded {
+		return 0
+	}
+	return m.run.Number
+}
+
+// weighOtherHalf reports whether the edge's other machine has a better log than the best that a break has found, and whether
+// that is settled. Against a log that went on alone, more of the same number is only a frame that was never answered.
+func (m *Machine) weighOtherHalf(best lineage.Lineage) (better, settled bool) {
+	if m.c.Partner == nil {
+		return false, true
+	}
+	end, known := m.c.Partner.OtherLog()
+	if best.Alone() > 0 {
+		return end.CompareRuns(best.Head()) > 0, known || m.now >= m.waitUntil
+	}
+	return end.Compare(best.Head()) > 0, known || m.now >= m.waitUntil
+}
 
 // AwaitsPartner reports whether home has refused a number for the other machine's sake.
 func (m *Machine) AwaitsPartner() bool {
-	return m.phase == numbering && m.holders != nil && m.holders.HasOther(m.self, m.c.Machine)
+	isHolder := m.holders != nil && m.holders.HasOther(m.self, m.c.Machine)
+	return m.phase == numbering && (isHolder || m.c.Partner != nil && m.c.Partner.Ceding())
 }
 
 // Newest is the latest run that the start knows of.
@@ -46,7 +71,7 @@ func (m *Machine) reviewGround() {
 	if m.c.Partner == nil || m.home == nil {
 		return
 	}
-	if ground := m.c.Partner.Ground(); ground != m.ground {
+	if ground := m.c.Partner.Ground(m.seen); ground != m.ground {
 		m.ground, m.holders, m.home.Greetings, m.home.GreetAt = ground, nil, 0, 0
 	}
 }
@@ -69,14 +94,14 @@ func (m *Machine) shouldHaveAll() bool {
 	return m.isHolder()
 }
 
-func (m *Machine) otherIsHolder() bool {
-	return m.c.Partner != nil && m.register != nil && m.register.Holders.HasOther(m.self, m.c.Machine)
+// awaitsWord keeps a break from resting on an old word of the other half, which may have paired with a third machine since.
+func (m *Machine) awaitsWord() bool {
+	return m.c.Partner != nil && m.register != nil && m.c.Partner.AskAnew()
 }
 
-// awaitsWord keeps a break from resting on an old word of the other half, which may have paired with a third machine since.
-func (m *Machine) awaitsWord() bool { return m.otherIsHolder() && m.c.Partner.AskAnew() }
-
-func (m *Machine) mustYield() bool { return m.otherIsHolder() && !m.c.Partner.MayBreak() }
+func (m *Machine) mustYield() bool {
+	return m.c.Partner != nil && m.register != nil && m.register.Holders.HasOther(m.self, m.c.Machine) && !m.c.Partner.MayBreak()
+}
 
 // leftBehind reports whether the other machine may have gone on without the end of the log that is taken. A backup has no such end.
 func (m *Machine) leftBehind() bool {

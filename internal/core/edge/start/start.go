@@ -99,6 +99,7 @@ const (
 	overruled // The edge has gone on alone, and its log has failed the verdict.
 	superseded
 	yielded // It could only break, and the edge's other machine may do better.
+	ceded   // It has found that machine's log to be the best.
 )
 
 // Machine is one start.
@@ -367,7 +368,8 @@ func (m *Machine) weigh(final bool) phase {
 	log, own := m.out.Log.State, m.c.Own.State
 	inherited := m.crossExamine(Verdict{view.ClosedLog, "a backup holds the log of a run that stopped cleanly"}, log)
 	inherits := log != own && log.Closed && !m.c.Disk.refutation().ForcesBreak() && inherited.Kind != view.Broke && (log.Lineage.Alone() == 0 || m.trusted())
-	if final = final && m.now >= m.breakAt(); inherits {
+	otherIsBetter, settled := m.weighOtherHalf(log.Lineage)
+	if final = final && settled && m.now >= m.breakAt(); inherits {
 		final = m.heardEnough()
 	}
 	if !final || !m.c.Clock.Trusted() || m.c.Unsaved() > 0 {
@@ -375,6 +377,8 @@ func (m *Machine) weigh(final bool) phase {
 	}
 	if inherits {
 		m.out.Verdict = inherited
+	} else if otherIsBetter {
+		return ceded
 	}
 	return m.conclude(log == own)
 }

@@ -266,6 +266,9 @@ func (t *trial) received(m *world.Machine, from unit.NodeID, message wire.Messag
 		if s, ok := part.(*wire.Standing); ok && t.mustHeed(m, from, s) {
 			t.Check.HeardOfRun(m, s.Newest.Number, s.Newest.ID)
 		}
+		if said, ok := part.(*wire.Mirrored); ok {
+			t.heardOtherHalf(m, said)
+		}
 	}
 }
 

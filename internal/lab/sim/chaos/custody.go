@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"slices"
+	"time"
 
 	"headroom/internal/core/backup"
 	"headroom/internal/core/disk"
@@ -70,6 +71,8 @@ type start struct {
 	own    unit.Mark     // Its disk had a whole log that reached so far at least.
 	harmed []unit.NodeID // The disks of these have met a fault since it began.
 	seals  map[unit.NodeID]seal
+
+	answeredAt time.Duration // The other half of its pair last answered it then, or zero.
 }
 
 // seal is a keeper's first answer to a start. A crash can undo it, and a replaced machine then adds what it has done since, which is tail.

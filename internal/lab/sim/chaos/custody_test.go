@@ -60,10 +60,10 @@ func TestCustodyJudgesByTheDisks(t *testing.T) {
 }
 
 // Once the other half has taken over, the edge is unpaired, whatever the old leader still believes.
-func TestABreakMayPassOverOnlyAHalfThatHasBeenLeftBehind(t *testing.T) {
-	for _, takesOver := range []bool{false, true} {
+func TestABreakMayPassOverOnlyASilentHalfThatHasBeenLeftBehind(t *testing.T) {
+	for _, c := range []struct{ takesOver, answers bool }{{false, false}, {true, false}, {true, true}} {
 		v := pairInOrder(func(run *trial, leader, other *world.Machine) {
-			if takesOver {
+			if c.takesOver {
 				leader.Pause()
 				if !run.Await(patience, poll, func() bool { return run.Check.View(other).Ready }) {
 					run.Check.Fail(check.Stuck, "there is no takeover")
@@ -72,10 +72,14 @@ func TestABreakMayPassOverOnlyAHalfThatHasBeenLeftBehind(t *testing.T) {
 				leader.Resume()
 				run.custody.stepped(leader)
 			}
-			run.custody.checkOtherHalf(&start{process: processOn(other)}, &view.Edge{Run: 3})
+			s := &start{process: processOn(other)}
+			if c.answers {
+				s.answeredAt = run.Now()
+			}
+			run.custody.checkOtherHalf(s, &view.Edge{Run: 3})
 		})
-		if (v == nil) != takesOver || v != nil && v.Name != check.WorseLog {
-			t.Errorf("after a takeover: %v; an empty log gives %v", takesOver, v)
+		if (v == nil) != (c.takesOver && !c.answers) || v != nil && v.Name != check.WorseLog {
+			t.Errorf("%+v: an empty log gives %v", c, v)
 		}
 	}
 }

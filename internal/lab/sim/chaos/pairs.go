@@ -8,6 +8,7 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -498,17 +499,27 @@ func (c *custody) checkMirrored(m *world.Machine, shown *view.Edge) {
 	}
 }
 
-// checkOtherHalf fails a break that undoes what a paired leader has confirmed, while the other half's disk still has that.
-func (c *custody) checkOtherHalf(s *start, shown *view.Edge) {
-	e := c.of(s.on.ID)
-	if c.checkedInSince(s.on.ID, e.pairedTo.Number) { // That run was unpaired, though the old leader may have stepped on after it.
-		return
+func (t *trial) heardOtherHalf(m *world.Machine, said *wire.Mirrored) {
+	if s := t.custody.starts[m]; s != nil && said.Heard != 0 {
+		s.answeredAt = t.Now()
 	}
+	if said.PutBack != nil { // It is the operator's word, passed on.
+		t.Check.Insists(m)
+	}
+}
+
+// checkOtherHalf fails a break that passes over a better log on the other half's disk. If that half is silent, it fails
+// one that undoes what a paired leader has confirmed.
+func (c *custody) checkOtherHalf(s *start, shown *view.Edge) {
+	const silentAfter = 300 * time.Millisecond
+	e := c.of(s.on.ID)
+	inReach := s.answeredAt != 0 && c.cluster.Now()-s.answeredAt < silentAfter && rig.NodeOn(s.on).Plan().Allows(plan.MendedFeatures)
+	wasPaired := !c.checkedInSince(s.on.ID, e.pairedTo.Number) // A later run is unpaired, though the old leader may have stepped on after it.
 	for _, other := range c.cluster.Halves(s.on.ID) {
 		has := e.ownLog(other)
 		answers := !slices.Contains(s.harmed, other.ID) && !c.cluster.Check.Insisting(s.on)
-		if other.ID != s.on.ID && answers && has.Compare(shown.From) > 0 && has.Number < shown.Run && has.Compare(e.pairedTo) <= 0 {
-			c.cluster.Check.Fail(check.WorseLog, "%v starts from %+v, though it was paired with %v, which has %+v", s.on, shown.From, other, has)
+		if other.ID != s.on.ID && answers && has.Compare(shown.From) > 0 && has.Number < shown.Run && (inReach || wasPaired && has.Compare(e.pairedTo) <= 0) {
+			c.cluster.Check.Fail(check.WorseLog, "%v starts from %+v, though its other half %v has %+v", s.on, shown.From, other, has)
 		}
 	}
 }

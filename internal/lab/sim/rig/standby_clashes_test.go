@@ -98,7 +98,7 @@ func TestATrustedStandbyWritesEveryFrameTwice(t *testing.T) {
 	})
 }
 
-func TestAHalfThatRebootsWithPartOfARefillTakesNothingOver(t *testing.T) {
+func TestAHalfThatRebootsWithPartOfARefillTakesOverWithItsOwnLog(t *testing.T) {
 	couples(t, plan.TrustAlways, func(c *couple) {
 		for range 3000 {
 			c.Ask(pairedEdge, c.request("out", 1, quarterHour), nil)
@@ -109,6 +109,7 @@ func TestAHalfThatRebootsWithPartOfARefillTakesNothingOver(t *testing.T) {
 		c.Ask(pairedEdge, c.request("out", 1, quarterHour), nil)
 		c.own.KillKeeping(keepNothing) // Only the standby has that frame, so it is refilled.
 		c.Run(100 * tick)
+		had := c.Check.View(c.standby).Saved
 		c.Auditor = spy{wrote: func(m *world.Machine, log disk.LogID, f disk.Frame) {
 			if m == c.standby && log == rig.EdgeLog && f.Trim && !f.Base {
 				c.Auditor = nil
@@ -122,7 +123,8 @@ func TestAHalfThatRebootsWithPartOfARefillTakesNothingOver(t *testing.T) {
 		c.own.PowerOff()
 		heal()
 		c.StartOn(c.standby)
-		c.confirmsNothing(c.standby, 5*time.Second)
+		c.serves(5*time.Second, "the standby takes over")
+		c.promise(c.Check.View(c.standby).From == had, check.Usurper, "it has gone on from part of the refill")
 		c.StartOn(c.own)
 		c.pairsAgain()
 		c.hasLostNothing(0)

@@ -1,0 +1,200 @@
+package rig_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
+	"headroom/internal/lab/sim/world"
+)
+
+// In these stories one half of a pair has confirmed calls that no other disk has.
+
+// strikeStandbyOff admits what only the two halves have, and then has home strike the standby off.
+func (c *couple) strikeStandbyOff() {
+	c.AwaitBackups(backupLimit)
+	c.Net.Blocked = isShipment
+	c.keep()
+	c.standby.PowerOff()
+	c.Check.ExcuseOn(c.standby)
+	c.within(2*time.Second, "the leader is unpaired", func() bool { return c.Check.View(c.own).Pair.Alone })
+}
+
+func TestABreakTakesTheBetterLogOfAHalfThatWasLeftBehind(t *testing.T) {
+	for _, trust := range []plan.Trust{plan.TrustAlways, plan.TrustNever} {
+		for _, late := range []time.Duration{0, 1500 * time.Millisecond} {
+			t.Run(fmt.Sprint(trust, late), func(t *testing.T) {
+				couples(t, trust, func(c *couple) {
+					c.strikeStandbyOff()
+					c.loseDisk(c.own)
+					c.Net.Blocked = nil
+					c.StartOn(c.own)
+					c.Run(late)
+					c.StartOn(c.standby)
+					c.pairsAgain()
+					c.hasLostNothing(1)
+				})
+			})
+		}
+	}
+}
+
+func TestAHalfThatHasCededBreaksItselfIfTheOtherFallsSilent(t *testing.T) {
+	couples(t, plan.TrustNever, func(c *couple) {
+		c.strikeStandbyOff()
+		c.loseDisk(c.own)
+		c.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { return from == c.standby.ID && is[*wire.TakeNumber](m) }
+		c.StartOn(c.standby)
+		c.StartOn(c.own)
+		c.confirmsNothing(c.own, 5*time.Second)
+		c.promise(c.Check.View(c.own).Obstacle == view.AwaitsPartner, check.Stuck, "it does not say that it waits for the other half")
+		c.standby.PowerOff()
+		c.serves(5*time.Second, "the half that had ceded serves")
+	})
+}
+
+func TestAHalfCedesAgainIfTheOtherCrashesWithItsNumber(t *testing.T) {
+	couples(t, plan.TrustNever, func(c *couple) {
+		c.strikeStandbyOff()
+		c.loseDisk(c.own)
+		c.Net.Blocked = nil
+		c.StartOn(c.standby)
+		c.StartOn(c.own)
+		c.within(5*time.Second, "the standby has a number", func() bool { return c.Check.View(c.standby).Run != 0 })
+		c.standby.KillKeeping(keepNothing)
+		c.StartOn(c.standby)
+		c.pairsAgain()
+		c.hasLostNothing(1)
+	})
+}
+
+func TestALateWordThatAHalfCedesSupersedesNoLaterRun(t *testing.T) {
+	couples(t, plan.TrustNever, func(c *couple) {
+		c.strikeStandbyOff()
+		c.loseDisk(c.own)
+		var word *wire.Mirrored
+		c.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			if said, ok := m.(*wire.Mirrored); ok && said.Cedes != 0 && said.Heard != 0 {
+				word = said
+			} else if ok && said.Cedes != 0 {
+				return true
+			}
+			return word != nil && (is[*wire.Mirrored](m) || is[*wire.Mirror](m))
+		}
+		c.StartOn(c.standby)
+		c.StartOn(c.own)
+		c.serves(10*time.Second, "the half that had ceded serves")
+		for range 30 {
+			c.standby.Do(func() { c.Node(c.standby.ID).Receive(c.own.ID, word) })
+			c.Run(100 * tick)
+		}
+		c.promise(c.Serving(pairedEdge) == c.own && c.Check.Counts.Breaks == 1, check.NeedlessBreak, "the standby has taken over")
+	})
+}
+
+// interruptRefill lets the standby take only the first frames of a refill, and waits until it has synced them.
+func (c *couple) interruptRefill(begin func()) {
+	cut := false
+	usual := c.Net.Blocked
+	c.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+		sent, ok := m.(*wire.Mirror)
+		if ok && !cut && sent.Afresh && len(sent.Parts) > 0 {
+			cut = true
+			c.promise(!sent.Parts[len(sent.Parts)-1].Frame.Trim, check.Stuck, "the whole refill fits in one message")
+			return false
+		}
+		return ok && cut || usual != nil && usual(from, to, m)
+	}
+	begin()
+	c.within(5*time.Second, "a refill begins", func() bool { return cut })
+	c.Run(20 * tick)
+}
+
+func (c *couple) keepMany() {
+	for range 3000 {
+		c.Ask(pairedEdge, c.request("out", 1, quarterHour), nil)
+		c.Run(tick / 4)
+	}
+	c.Run(time.Second)
+}
+
+// The standby is a frame ahead of its leader's next process, so it is refilled while it is a holder.
+func TestALeadersDiskThatIsLostInARefillCostsNothing(t *testing.T) {
+	for name, befall := range map[string]func(c *couple, m *world.Machine){
+		"the standby runs on": func(*couple, *world.Machine) {},
+		"it crashes":          func(c *couple, m *world.Machine) { m.Kill(); c.StartOn(m) },
+		"it loses power":      func(c *couple, m *world.Machine) { m.PowerOff(); c.StartOn(m) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			couples(t, plan.TrustAlways, func(c *couple) {
+				c.keepMany()
+				heal := c.Isolate(c.site())
+				c.keep()
+				c.Ask(pairedEdge, c.request("out", 1, quarterHour), nil)
+				c.own.KillKeeping(keepNothing)
+				c.Run(100 * tick)
+				c.interruptRefill(func() { c.StartOn(c.own) })
+				c.loseDisk(c.own)
+				befall(c, c.standby)
+				c.Net.Blocked = nil
+				heal()
+				c.serves(5*time.Second, "the standby takes over")
+				c.StartOn(c.own)
+				c.pairsAgain()
+				c.hasLostNothing(0)
+			})
+		})
+	}
+}
+
+func TestALogThatWasBeingReplacedIsThereForABreak(t *testing.T) {
+	couples(t, plan.TrustNever, func(c *couple) {
+		c.keepMany()
+		c.strikeStandbyOff()
+		c.interruptRefill(func() { c.StartOn(c.standby) })
+		c.loseDisk(c.own)
+		c.Net.Blocked = nil
+		c.StartOn(c.own)
+		c.pairsAgain()
+		c.hasLostNothing(1)
+	})
+}
+
+func TestAHalfThatIsDeclaredPutBackHasItsEdgeBreakOnce(t *testing.T) {
+	declare := func(c *couple, m *world.Machine) {
+		c.stop(m.ID)
+		m.Disk.PutBack = true
+		c.Check.Insists(m)
+	}
+	t.Run("in turn", func(t *testing.T) {
+		couples(t, plan.TrustNever, func(c *couple) {
+			c.Net.Blocked = isShipment
+			for i, m := range []*world.Machine{c.own, c.standby} {
+				declare(c, m)
+				c.serves(2*time.Second, "the other half serves")
+				c.Check.Insists(c.Serving(pairedEdge))
+				c.StartOn(m)
+				c.Run(5 * time.Second)
+				c.pairsAgain()
+				c.hasLostNothing(uint64(i + 1))
+				c.promise(c.ShowsFence(pairedEdge) && !m.Disk.PutBack, check.HiddenLoss, "there is no fence, or the declaration stands")
+			}
+		})
+	})
+	t.Run("together", func(t *testing.T) {
+		couples(t, plan.TrustNever, func(c *couple) {
+			declare(c, c.standby)
+			declare(c, c.own)
+			c.StartOn(c.standby)
+			c.StartOn(c.own)
+			c.Run(5 * time.Second)
+			c.pairsAgain()
+			c.hasLostNothing(1)
+		})
+	})
+}
