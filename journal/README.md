@@ -80,7 +80,8 @@ The [bug stories](bugs/README.md) have an index of their own, and [experiments](
 - [A standby](standby.md). A second machine that keeps an edge's log in step, and takes over.
 - [Checking the standby](checking-the-standby.md). How a pair is modelled and checked, and what that found.
 - [Where a paired answer waits](where-a-paired-answer-waits.md). Why an edge with a standby answers more slowly.
-- [Going on alone](going-on-alone.md). An edge that reboots while it is cut off goes on admitting.
+- [Going on alone](going-on-alone.md). An edge that reboots while it is cut off goes on admitting. **Partly superseded** by the next entry.
+- [Asking all who may know](asking-all-who-may-know.md). Every start asks the backups and the other half, and no log is erased before a whole one has replaced it.
 - [Models for deciding alone](models-for-deciding-alone.md). The models that settled the rules for going on alone, and for `short_ttl`.
 - [A short horizon](a-short-horizon.md). `short_ttl` frees most of a silent edge's quota in minutes.
 - [When is a node's data safe elsewhere?](safe-elsewhere.md) One answer to whether a node's disk may be thrown away.
