@@ -221,11 +221,13 @@ A story is listed once, under the subject of its title.
 ## Backups and their copies
 
 - [`--keep-restored` passed while only former backups had the log](former-backups-unread.md)
+- [`retire` took one unanswered question for a death](retire-forgets-last-copy.md)
 - [A backup exited with 0 beside its edge's failed disk](a-backup-exited-with-0-beside-a-failed-disk.md)
 - [A backup forgot its seal](a-backup-forgot-its-seal.md)
 - [A backup read a whole copy into memory to lend it](small-backup.md)
 - [A backup with no room for older events read as caught up](a-backup-with-no-room-read-as-caught-up.md)
 - [A backup's short absence stopped the last copy, or cost an idle edge its events](an-absent-backup-changed-the-allowance.md)
+- [A break erased the other half's better log](a-break-erased-the-other-halfs-better-log.md)
 - [A change left an edge with no backup that worked](an-edge-had-no-working-backup.md)
 - [A chunk that waited on a narrow line was taken for a backup's silence](queued-chunk-is-taken-for-silence.md)
 - [A copy that was being erased was said to be whole](erased-copy-is-vouched-for.md)
@@ -245,6 +247,7 @@ A story is listed once, under the subject of its title.
 - [A passing read error erased the draining backup's only copy](a-read-error-erased-the-draining-backups-copy.md)
 - [A provisional run took recent runs to the front of an ancestry](a-provisional-run-misplaced-an-ancestry.md)
 - [A quiet backup goes on naming its old allowance after space was added](a-quiet-backup-named-its-old-allowance.md)
+- [A refill erased the standby's only copy](a-refill-erased-the-standbys-only-copy.md)
 - [A refill went over the better copy, or never ended](a-refill-went-over-the-better-copy.md)
 - [A replacement never took over from a busy original](loan-begins-again.md)
 - [A replacement renewed released ids while a slow chunk was on its way](slow-chunk-undoes-release.md)
@@ -263,10 +266,12 @@ A story is listed once, under the subject of its title.
 - [An edge judged its backups' copies by what it had sent them](copies-by-what-was-sent.md)
 - [An edge never started while a late copy waited for an order](copy-waits-for-an-order.md)
 - [An edge that started while cut off forgot its backups' allowances](a-start-in-a-cut-forgot-the-allowance.md)
+- [An edge that went on alone copied nothing](a-lone-edge-copied-nothing.md)
 - [An edge took its own pause for a backup's silence](pause-counts-as-a-backups-silence.md)
 - [An empty loan was served in place of a whole copy](empty-loan-hides-copy.md)
 - [An entry that had lapsed overruled a late copy](a-lapsed-entry-overruled-a-late-copy.md)
 - [An idle edge forgot its witness when it lost power](idle-witness-is-forgotten.md)
+- [An old disk overbooked beside its backups](an-old-disk-overbooked-beside-its-backups.md)
 - [An unread copy gave way to a restarted edge's refill](an-unread-copy-gave-way-to-a-restarted-edges-refill.md)
 - [Backups stayed in their edge's region after the network grew](backups-stay-in-region.md)
 - [Draining an edge's last backup erased the only copy of its log](draining-the-last-backup-erased-its-copy.md)
@@ -274,16 +279,16 @@ A story is listed once, under the subject of its title.
 - [Erased copies kept their space](erased-copies-keep-their-space.md)
 - [Every stop exited with 0, and the disks that were then replaced held the only copies](exit-0-gives-up-the-last-copy.md)
 - [Former backups erased their copies before the new ones had any](former-backups-erase-early.md)
+- [Halves that were declared in turn fenced nothing](halves-declared-in-turn-fenced-nothing.md)
 - [Killed backups forgot what they had witnessed](killed-backups-forgot-what-they-witnessed.md)
 - [Members that were put back did not hear all that others knew](witness-speaks-too-soon.md)
 - [No refill fitted on equal small disks](no-refill-fitted-on-equal-disks.md)
 - [Quiet copies kept the last room from each other](quiet-copies-block-each-other.md)
 - [Refilling one backup kept new admits from the other](refill-delays-new-admits.md)
 - [Refills filled a backup's line, and its own receipts and chunks waited behind them](refills-fill-the-line.md)
-- [`retire` took one unanswered question for a death](retire-forgets-last-copy.md)
-- [The end of a compaction waited for the standby](a-trim-waited-for-the-standby.md)
 - [The backups of an edge with a full disk exited with 0](the-backups-of-a-full-edge-exited-with-0.md)
 - [The draining backup's stale copy undid a `fence end`](the-draining-backups-copy-undid-a-fence-end.md)
+- [The end of a compaction waited for the standby](a-trim-waited-for-the-standby.md)
 - [What reached a backup during a fetch was written over unread](copy-grows-during-fetch.md)
 - [What the fixes of backups and starts left](what-the-fixes-of-backups-and-starts-left.md)
 
