@@ -64,8 +64,24 @@ func mayRelyOn(p *plan.Plan, leaving unit.NodeID, stewards []heard) []unit.NodeI
 	})
 }
 
-// unbacked finds one of some edges that does not say that one of its present backups is caught up,
-// or that may yet take its log or older events from the leaving node.
+// spares reports whether an edge says that it needs nothing from another node's disk. Only a run that answers callers, and
+// whose log its home has accepted, can know that.
+func (h *heard) spares(p *plan.Plan, leaving unit.NodeID) bool {
+	if h.err != nil {
+		return false
+	}
+	e := h.Edge
+	runs := slices.Contains([]view.Stage{view.CheckingIn, view.Serving, view.InDoubt}, e.Stage) && (e.Pair == nil || e.Pair.Leads)
+	return runs && e.Plan >= p.Version && !slices.Contains(e.EventsAwaited, leaving)
+}
+
+// isBacked reports whether an edge that has answered is to have no backups, or says that one is caught up.
+func (h *heard) isBacked() bool {
+	backups := h.Edge.Backups
+	return len(backups) == 0 || slices.ContainsFunc(backups, func(b view.Backup) bool { return b.CaughtUp })
+}
+
+// unbacked finds one of some edges that may yet need the leaving node's copy of its log or older events.
 func (s *Service) unbacked(ctx context.Context, p *plan.Plan, leaving unit.NodeID, owners []unit.NodeID) (owner unit.NodeID, found bool) {
 	lacking := make([]bool, len(p.Nodes))
 	asking, ctx := errgroup.WithContext(ctx)
@@ -73,17 +89,54 @@ func (s *Service) unbacked(ctx context.Context, p *plan.Plan, leaving unit.NodeI
 	for _, i := range owners {
 		asking.Go(func() error {
 			word := s.askLeadingHalf(ctx, p, i)
-			e, err := word.Edge, word.err
-			if err != nil {
+			if word.err != nil {
 				lacking[i] = ctx.Err() == nil
-				return err
+				return word.err
 			}
-			lacking[i] = e.Plan < p.Version || e.Stage == view.Judging || e.Stage == view.Restoring || slices.Contains(e.EventsAwaited, leaving) ||
-				len(e.Backups) > 0 && !slices.ContainsFunc(e.Backups, func(b view.Backup) bool { return b.CaughtUp })
+			lacking[i] = !word.spares(p, leaving) || !word.isBacked()
 			return nil
 		})
 	}
 	err := asking.Wait()
 	first := slices.Index(lacking, true)
 	return unit.NodeID(max(first, 0)), first >= 0 || err != nil
+}
+
+// checkStandbyUnneeded fails while a standby may have reservations or events that its edge's own node lacks.
+func (s *Service) checkStandbyUnneeded(ctx context.Context, p *plan.Plan, standby unit.NodeID, stewards []heard, order question) error {
+	edge := p.EdgeOf(standby)
+	own := s.askHalf(ctx, edge)
+	spared := own.spares(p, standby)
+	if _, hasHome := p.Home(edge); !hasHome || spared && own.Edge.Pair.SparesOther() {
+		return nil
+	}
+	name, edgeName := p.Nodes[standby].Name, p.Nodes[edge].Name
+	isOver := p.Nodes[edge].State == plan.Draining && !slices.ContainsFunc(stewards, func(h heard) bool { return h.Books.HoldsFor(edge) })
+	switch other := s.askHalf(ctx, standby); {
+	case other.err != nil && order.DiskLost:
+		return nil
+	case isOver:
+		return s.checkLastEvents(ctx, p, own, other, order)
+	case other.err != nil:
+		return reason.Refused.Errorf("%q does not answer, and may have what %q lacks; start both, or if the disk of %[1]q is lost for good, add --disk-lost", name, edgeName)
+	case own.leadsPair() && (own.Edge.Pair.Fetching || slices.Contains(own.Edge.EventsAwaited, standby)):
+		return reason.Refused.Errorf("%q is still fetching older events, which only %q may have; keep both running with room on their disks, and try again", edgeName, name)
+	}
+	return reason.Refused.Errorf("%q does not lead without %q yet; it must run, and reach its home steward", edgeName, name)
+}
+
+// checkLastEvents is for the standby of an edge that has nothing left but its events. Those matter only to the exports, and
+// only the half that leads knows which is the last.
+func (s *Service) checkLastEvents(ctx context.Context, p *plan.Plan, own, standby heard, order question) error {
+	word := standby
+	switch {
+	case standby.leadsPair():
+	case own.spares(p, standby.from) && own.leadsPair() && !own.Edge.Pair.Fetching:
+		return nil
+	case own.err != nil && order.DiskLost && !standby.takesOver():
+		return nil
+	case own.leadsPair(), own.err != nil && standby.err == nil:
+		word = own
+	}
+	return s.checkExports(ctx, p, word, order.AbandonedExports)
 }

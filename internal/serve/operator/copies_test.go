@@ -49,7 +49,7 @@ func retirementAfter(t *testing.T, past history) retirement {
 	past(p, others[1], others[2])
 	for _, n := range f.nodes {
 		n.plan.Store(p)
-		n.edge = view.Edge{Plan: p.Version, Backups: []view.Backup{{CaughtUp: true}}}
+		n.edge = view.Edge{Plan: p.Version, Stage: view.Serving, Backups: []view.Backup{{CaughtUp: true}}}
 	}
 	f.seatAll(p)
 	f.seat(p.Stewards[0].Founders[0], view.Steward{Edges: []view.Standing{{Node: others[2], Quota: 1}}})
@@ -74,6 +74,10 @@ func TestASilentKeeperIsRetiredAtOnceOnlyIfEveryLogIsElsewhere(t *testing.T) {
 		"the owner is dead":             func(n *fakeNode) { n.dead = true },
 		"its backups are behind":        func(n *fakeNode) { n.edge.Backups = []view.Backup{{}} },
 		"it has yet to read the keeper": func(n *fakeNode) { n.edge.Stage = view.Restoring },
+		"it waits for its other half":   func(n *fakeNode) { n.edge.Stage, n.edge.Backups, n.edge.Pair = view.StandingBy, nil, &view.Pair{} },
+		"it may have been deposed":      func(n *fakeNode) { n.edge.Pair = &view.Pair{} },
+		"it has been replaced":          func(n *fakeNode) { n.edge.Stage, n.edge.Backups = view.Superseded, nil },
+		"its log has had no verdict":    func(n *fakeNode) { n.edge.Stage, n.edge.Backups = view.Alone, nil },
 		"it is fetching older events":   func(n *fakeNode) { n.edge.EventsAwaited = n.Plan().Keepers(n.id) },
 		"it speaks of former backups":   func(n *fakeNode) { n.edge.Plan-- },
 	} {

@@ -15,12 +15,14 @@ import (
 
 // This file is about edges with a standby. In a question about an edge's reservations, its id means whichever half leads.
 
+func (s *Service) askHalf(ctx context.Context, half unit.NodeID) heard {
+	r, err := s.askWithin(ctx, askTimeout, half, question{Topic: topicEdge})
+	return heard{half, r, err}
+}
+
 // askLeadingHalf asks how an edge is. Unless its standby says that it leads, the word is its own node's. Any other node speaks for itself.
 func (s *Service) askLeadingHalf(ctx context.Context, p *plan.Plan, id unit.NodeID) heard {
-	ask := func(half unit.NodeID) heard {
-		r, err := s.askWithin(ctx, askTimeout, half, question{Topic: topicEdge})
-		return heard{half, r, err}
-	}
+	ask := func(half unit.NodeID) heard { return s.askHalf(ctx, half) }
 	if p.Nodes[id].Standby == nil {
 		return ask(id)
 	}
@@ -149,31 +151,6 @@ var lostPair = edgeProblem{
 	remedy: func(names []string) string {
 		return fmt.Sprintf("Power up or reconnect the half that does not lead, and the two pair by themselves. 'headroom status %s' says what is lacking.", target(names, "EDGE"))
 	},
-}
-
-// checkStandbyUnneeded fails while a standby may have reservations or events that its edge's own node lacks.
-func (s *Service) checkStandbyUnneeded(ctx context.Context, p *plan.Plan, standby unit.NodeID, stewards []heard, order question) error {
-	edge := p.EdgeOf(standby)
-	own, err := s.askEdge(ctx, edge)
-	if err == nil && own.Plan >= p.Version && own.Pair.SparesOther() {
-		return nil
-	}
-	fetching := err == nil && own.Pair != nil && own.Pair.Fetching
-	_, hasHome := p.Home(edge)
-	isOver := p.Nodes[edge].State == plan.Draining && !slices.ContainsFunc(stewards, func(h heard) bool { return h.Books.HoldsFor(edge) })
-	name, edgeName := p.Nodes[standby].Name, p.Nodes[edge].Name
-	r, err := s.askWithin(ctx, askTimeout, standby, question{Topic: topicEdge})
-	switch word := (heard{standby, r, err}); {
-	case isOver && word.leadsPair():
-		return s.checkExports(ctx, p, word, order.AbandonedExports)
-	case isOver, !hasHome, err != nil && order.DiskLost:
-		return nil
-	case err != nil:
-		return reason.Refused.Errorf("%q does not answer, and may have what %q lacks; start both, or if the disk of %[1]q is lost for good, add --disk-lost", name, edgeName)
-	case fetching:
-		return reason.Refused.Errorf("%q is still fetching older events, which only %q may have; keep both running, and try again", edgeName, name)
-	}
-	return reason.Refused.Errorf("%q does not lead without %q yet; it must run, and reach its home steward", edgeName, name)
 }
 
 // giveUpHalf carries out the part of an order that names the node's other half, and returns the backups that are left.
