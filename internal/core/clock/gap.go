@@ -31,6 +31,7 @@ type Account struct {
 	Reaches   unit.Time // The log was last written then.
 	Leaps     Leaps
 	Sightings []Sighting
+	Lead      time.Duration // This is at least the PastLead, or zero if the log does not say.
 }
 
 // Count knows how much of a node's time no stopwatch has counted.
@@ -48,6 +49,7 @@ type Count struct {
 	changes, measures uint64
 
 	downtime downtime
+	past     past
 }
 
 // gap is a stretch of time that this node's stopwatch did not run through.
@@ -71,6 +73,7 @@ func (k *Count) Measures() uint64 { return k.measures }
 // goOn continues the count of a log that was written by this stopwatch, and has every leap up to now.
 func (k *Count) goOn(log Account, now moment) {
 	k.leaps, k.ahead, k.settled, k.gap, k.since = log.Leaps, 0, 0, nil, tape{sightings: slices.Clone(log.Sightings)}
+	k.takeUp(log, k.since)
 	k.downtime = downtime{furthest: span{origin: now.time - unit.Time(now.mono)}}
 	if i := k.since.find(k.own); i >= 0 {
 		last := k.since.sightings[i]
@@ -84,6 +87,7 @@ func (k *Count) goOn(log Account, now moment) {
 func (k *Count) reopen(log Account, now moment) {
 	k.leaps, k.ahead, k.settled, k.since = log.Leaps, 0, 0, tape{sightings: slices.Clone(log.Sightings)}
 	k.since.read(Reading{k.own, now.mono}, now.mono)
+	k.takeUp(log, tape{})
 	k.downtime = downtime{from: log.Reaches, sightings: log.Sightings}
 	k.downtime.read(Reading{k.own, now.mono}, now.mono)
 	k.openGap(now)
@@ -157,7 +161,12 @@ func (k *Count) sight(r Reading, at unit.Time) {
 	if r.Stopwatch == k.own {
 		return
 	}
-	if isNew := k.since.sight(Sighting{Reading: r, At: at.Add(-k.ahead)}); isNew {
+	s := Sighting{Reading: r, At: at.Add(-k.ahead)}
+	if r.Stopwatch == battery {
+		k.past.sightBattery(s)
+	}
+	s.Deducted = k.past.battery.Deducted // A peer that agrees with a time which has stood still was frozen too.
+	if isNew := k.since.sight(s); isNew {
 		k.changes++
 	}
 }
@@ -192,4 +201,5 @@ func (k *Count) Clear() {
 		k.changes++
 	}
 	k.leaps, k.gap, k.ahead, k.settled = nil, nil, 0, 0
+	k.past.lead, k.past.olderLead = 0, 0
 }

@@ -101,7 +101,9 @@ func TestNoSeriesOfGainsCountsTowardATTL(t *testing.T) {
 // A peer on the same machine reads the same stopwatch, but its reading may have been long on its way.
 func TestANeighboursSlowReplyAddsNothingToARestartInOneBoot(t *testing.T) {
 	at := func(d time.Duration) moment { return moment{noon.Add(d), unit.Mono(time.Minute + d)} }
-	logOf := func(k *Count, d time.Duration) Account { return Account{at(d).time, k.Leaps(), k.sightings(at(d))} }
+	logOf := func(k *Count, d time.Duration) Account {
+		return Account{Reaches: at(d).time, Leaps: k.Leaps(), Sightings: k.sightings(at(d))}
+	}
 	first, second, third := &Count{own: peerStopwatch}, &Count{own: peerStopwatch}, &Count{own: peerStopwatch}
 	first.sight(peerAfter(300*time.Millisecond), noon)
 	second.goOn(logOf(first, time.Second), at(2*time.Second))

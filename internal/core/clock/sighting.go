@@ -19,7 +19,7 @@ type Sighting struct {
 	Reading Reading   `pb:"1" since:"8"`
 	At      unit.Time `pb:"2" since:"8"`
 
-	Deducted time.Duration `pb:"3" since:"8"` // At has been lowered by so much, lest an expiry count it twice. A lease must still count it.
+	Deducted time.Duration `pb:"3" since:"8"` // A lease must count so much more than an expiry may: time that has been counted already, or a freeze.
 }
 
 // mostSightings leaves room for the peers' stopwatches, two steward machines', the battery clock and a stand-in's.

@@ -3,6 +3,7 @@ package record
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"headroom/internal/core/backup"
 	"headroom/internal/core/clock"
@@ -29,6 +30,7 @@ type State struct {
 
 	Leaps     clock.Leaps      `pb:"15" since:"7"`
 	Sightings []clock.Sighting `pb:"25" since:"8"` // They measure the gap after the log's end.
+	Lead      time.Duration    `pb:"47" since:"9"` // See clock.Account.
 
 	Weighed disk.Finding `pb:"17" since:"7"` // The run's start knew of this, so it says nothing against what the run wrote.
 

@@ -18,14 +18,9 @@ func (rec *Store) Due(p *plan.Plan, began, expires unit.Time) unit.Time {
 	return expires
 }
 
-// Allowance is how long capacity stays held after it is Due, in case the time is ahead.
-// The clock bounds that by wall clocks, which may all have leapt. They then say nothing of how far ahead an earlier expiry was stated.
+// Allowance is how long capacity stays held after it is Due, in case the time is ahead, or was when the expiry was stated.
 func (rec *Store) Allowance() time.Duration {
-	lead, count := rec.clock.Lead(), rec.clock.Count()
-	if len(count.Leaps()) > 0 {
-		lead = max(lead, clock.MaxLead)
-	}
-	return lead + count.Ahead()
+	return max(rec.clock.Lead(), rec.clock.PastLead()) + rec.clock.Count().Ahead()
 }
 
 // HoldOfRenewal keeps the leaps so far from delaying the expiry that an entry gets now, and lets it keep the time that it had.
@@ -39,11 +34,14 @@ func (rec *Store) HoldOfRenewal(p *plan.Plan, old *book.Entry) book.Hold {
 
 // TimeAccount is what the log says of the time.
 func (m *Image) TimeAccount() clock.Account {
-	return clock.Account{Reaches: m.Watermark, Leaps: m.State.Leaps, Sightings: m.State.Sightings}
+	return clock.Account{Reaches: m.Watermark, Leaps: m.State.Leaps, Sightings: m.State.Sightings, Lead: m.State.Lead}
 }
 
 // sightingPeriod is how often a log that is being written anyway gets fresh sightings. An older one measures as well, but for drift.
 const sightingPeriod = 10 * time.Second
+
+// leadGrain keeps a lead that rises slowly from being logged with every frame.
+const leadGrain = 10 * time.Millisecond
 
 // loggedCount is how far the log and the book have followed the clock's Count.
 type loggedCount struct {
@@ -60,6 +58,10 @@ func (rec *Store) KeepCount(p *plan.Plan) {
 		count.Clear()
 	case len(count.Leaps()) > 0 || count.Ahead() > time.Millisecond:
 		count.Forget(rec.clock.Earliest(), rec.reach(p))
+	}
+	rec.clock.Remember(func() time.Duration { return rec.reach(p) })
+	if lead := rec.clock.PastLead(); lead > rec.State.Lead && p.Allows(plan.MendedFeatures) || lead < rec.State.Lead && rec.clock.Mono() >= logged.sightAt {
+		rec.State.Lead, rec.stateDue = (lead + leadGrain - 1).Truncate(leadGrain), true
 	}
 	if logged.measures != count.Measures() {
 		logged.measures = count.Measures()

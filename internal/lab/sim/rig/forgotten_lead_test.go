@@ -37,12 +37,16 @@ func TestClocksThatLeapTogetherEndNothingThatAFastEdgeHasStated(t *testing.T) {
 }
 
 // To the edge this looks the same as its peers' clocks being put right.
-func TestKnownIssueClocksThatAllJoinAFastOneEndItsReservationsEarly(t *testing.T) {
-	knownBreach(t, withOneMachine, check.UnbackedQuota, func(s *stage, joined bool) {
-		if joined {
-			s.stepAllAfterALead(150 * time.Millisecond)
-		} else {
-			s.stepAllAfterALead(0)
-		}
-	})
+func TestClocksThatAllJoinAFastOneEndNothingEarly(t *testing.T) {
+	for name, meanwhile := range map[string]func(*stage){
+		"it runs on": func(*stage) {},
+		"it crashes": func(s *stage) { s.Machines[holder].Kill(); s.Start(holder) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, withOneMachine, 2, func(s *stage) {
+				s.After(5*time.Second, func() { meanwhile(s) })
+				s.stepAllAfterALead(150 * time.Millisecond)
+			})
+		})
+	}
 }

@@ -1,0 +1,66 @@
+package rig_test
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/lab/sim/world"
+)
+
+// outlastLeaseAfterAFreeze has some machines stand still for a part of the lease. The edge then writes its log until the true lease is over, and reboots.
+func (c *outpost) outlastLeaseAfterAFreeze(freezes int, crashes bool, frozen ...*world.Machine) {
+	const lost = aloneLease / 2
+	for range freezes {
+		c.freezeBothClocks(lost/time.Duration(freezes), frozen...)
+		for _, m := range frozen {
+			m.Clock.Step = -m.Clock.Missed
+		}
+		c.Run(10 * tick)
+	}
+	c.Run(time.Second)
+	if crashes {
+		c.m.Kill()
+		c.StartOn(c.m)
+	}
+	for range aloneLease/2/time.Second + 1 {
+		c.Run(time.Second)
+		c.askHere(call.Request{Op: call.Modify, ID: c.film.ID, Rate: c.film.Rate - 1})
+		c.film.Rate--
+	}
+	c.reboot(time.Second)
+	c.Run(time.Second)
+	if a := c.askHere(c.small()); a.Outcome != call.Rejected {
+		c.fatalf("after its lease, a request gets %+v", a)
+	}
+}
+
+func TestAFreezeAndAPowerLossDoNotLengthenALease(t *testing.T) {
+	for name, story := range map[string]func(c *outpost){
+		"one freeze":          func(c *outpost) { c.cutOff(); c.outlastLeaseAfterAFreeze(1, false, c.m) },
+		"many short ones":     func(c *outpost) { c.cutOff(); c.outlastLeaseAfterAFreeze(200, false, c.m) },
+		"a crash comes after": func(c *outpost) { c.cutOff(); c.outlastLeaseAfterAFreeze(1, true, c.m) },
+		"its peers freeze too": func(c *outpost) {
+			var edges []*world.Machine
+			for _, id := range c.Others(c.Plan().Hosts()...) {
+				edges = append(edges, c.Machines[id])
+			}
+			c.Isolate(c.Plan().Hosts())
+			c.outlastLeaseAfterAFreeze(1, false, edges...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) { atOutpost(t, plan.TrustAlways, story) })
+	}
+}
+
+func TestAnEdgeThatWasFrozenStillHasTheRestOfItsLease(t *testing.T) {
+	atOutpost(t, plan.TrustAlways, func(c *outpost) {
+		c.cutOff()
+		c.freezeBothClocks(2*time.Second, c.m)
+		c.Run(8 * time.Second)
+		c.askHere(call.Request{Op: call.Modify, ID: c.film.ID, Rate: c.film.Rate - 1})
+		c.reboot(time.Second)
+		c.expectToDecide()
+	})
+}
