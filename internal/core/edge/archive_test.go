@@ -197,9 +197,31 @@ func TestKnownIssueEventsThatOutgrowTheirRoomMakeWayUnread(t *testing.T) {
 
 func TestOldVolumesGiveWayToTheLog(t *testing.T) {
 	expectVolumesToGiveWay(t, func(c *cluster) {
+		for _, backup := range c.Machines[1:] {
+			backup.Kill()
+			logs, _ := volumesOn(backup)
+			for _, log := range logs {
+				backup.Disk.Corrupt(log)
+			}
+		}
+		c.start(1)
+		c.start(2)
+		c.blockPieces(everyPiece)
 		c.watchDisk(&disk.Space{Spare: 100 << 20, Claimed: 99 << 20})
 		c.Run(5 * time.Second)
 	})
+}
+
+func TestAReaderGetsTheVolumesThatGaveWayFromTheBackups(t *testing.T) {
+	t.Parallel()
+	f := keenReader{cluster: startCluster(t, network{edges: 3}, littleMemory, 1)}
+	f.watch(12_000)
+	f.watchDisk(&disk.Space{Spare: 100 << 20, Claimed: 100 << 20})
+	f.Run(5 * time.Second)
+	f.expectEveryRecord()
+	if _, bytes := volumesOn(f.Machines[0]); bytes > 0 {
+		t.Errorf("the full disk has %d bytes of volumes", bytes)
+	}
 }
 
 // capacityAfter counts the reservations that a small disk takes, once so many sessions have left their events on it.

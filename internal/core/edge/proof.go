@@ -5,7 +5,9 @@ import (
 
 	"headroom/internal/core/backup"
 	"headroom/internal/core/clock"
+	"headroom/internal/core/edge/durable"
 	"headroom/internal/core/edge/start"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -27,6 +29,7 @@ func (r *Runner) Secure() {
 	if shipper.Secure(r.rand, volumesEnd); shipper.List().Wanted.Key != before {
 		e.markSecret(shipper.List())
 	}
+	r.shelf.KeepKey(shipper.AgreedKey())
 }
 
 // markSecret keeps what the log lacks of a list for a process that resumes the run. Any other start gets it from home.
@@ -36,13 +39,27 @@ func (e *Edge) markSecret(l backup.List) {
 	}
 }
 
-// LogKey returns the log's key, or nil. A start does not know it until home has answered.
+// secretFor returns the secret of a log's private key, if this machine has it. The boot mark's is that of the run which may be resumed.
+func (r *Runner) secretFor(own *durable.Replayed, last start.Run) proof.Secret {
+	kept := r.shelf.SecretOf(own.State.Backups.Wanted.Key)
+	if last.Resumable && last.Mark.Run == own.State.Lineage.Head().Run {
+		return cmp.Or(r.disk.Secret, kept)
+	}
+	return kept
+}
+
+// LogKey returns the log's key, or nil. A start does not know it until home has answered, unless it has gone on alone with the secret on its disk.
 func (r *Runner) LogKey() (key *wire.LogKey, known bool) {
 	switch starting := r.start(); {
 	case starting == nil && r.edge != nil:
 		return cmp.Or(r.edge.frames.Shipper.List().Wanted.Key, r.state.Backups.Wanted.Key), true
 	case starting != nil && starting.Register() != nil:
 		return starting.Register().Key, true
+	case r.judging != nil:
+		logged := r.state.Backups
+		if secret := r.shelf.SecretOf(logged.Wanted.Key); secret != (proof.Secret{}) {
+			return logged.WithPrivateSecret(secret).Wanted.Key, true
+		}
 	}
 	return nil, !r.plan.WantsProof()
 }
@@ -52,7 +69,7 @@ func (r *Runner) Proven(m wire.Message) wire.Message {
 	switch key, _ := r.LogKey(); {
 	case key == nil:
 		return m
-	case r.start() == nil:
+	case r.start() == nil || r.start().Register() == nil:
 		return start.Proven(key, r.edge.run().Number, m)
 	default:
 		return start.Proven(key, r.start().Register().Newest.Number, m)

@@ -184,6 +184,7 @@ func (r *Runner) begin(own *durable.Replayed) {
 }
 
 func (r *Runner) beginStart(own *durable.Replayed, d start.Disk) {
+	d.Secret = r.secretFor(own, d.Last)
 	r.starting = start.New(start.Config{
 		Self: r.self, Run: r.nextRun(), Machine: r.machine, Partner: r.partner(),
 		Plan: r.plan, Env: r.env, Clock: r.clock, SilentSince: r.started, Pacer: r.pacer, Rand: r.rand, Disk: d, Own: own, Empty: r.pacedLog,

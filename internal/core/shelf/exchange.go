@@ -30,7 +30,8 @@ type peer struct {
 	offers     []wire.Volume     // These are still to be fetched from it. The oldest comes first.
 	pages      []*wire.Catalogue // It has listed these, and has yet to list its older volumes.
 
-	unanswered bool // It has not answered the last inventory.
+	unanswered  bool      // It has not answered the last inventory,
+	silentSince unit.Mono // nor any since then.
 
 	// These are what the edge knows of a backup.
 	digest  uint64 // The edge had these volumes when it last asked.
@@ -40,6 +41,7 @@ type peer struct {
 
 	has      holdings // It last listed these. It is nil if that had all of the edge's, unless this node is stopping.
 	overflow overflow
+	withheld map[wire.Volume]bool // It has lent these without their proofs.
 
 	line     line
 	fetching *transfer
@@ -107,6 +109,11 @@ func (s *Shelf) backs(r *row, p *peer) bool {
 	return r.owner == s.c.Self && slices.Contains(s.c.Plan.Nodes[r.owner].Backups, p.node)
 }
 
+// relies reports whether a peer is that, or the other machine of an edge that runs here and lacks room.
+func (s *Shelf) relies(r *row, p *peer) bool {
+	return s.backs(r, p) || r.owner == s.c.Self && !s.standingBy && s.isHalf(p) && (r.squeezed || s.entrusted != nil)
+}
+
 func (r *row) peer(node unit.NodeID) *peer {
 	if i := slices.IndexFunc(r.peers, func(p *peer) bool { return p.node == node }); i >= 0 {
 		return r.peers[i]
@@ -122,7 +129,7 @@ func (s *Shelf) Retry(node unit.NodeID) {
 	for _, r := range s.rows {
 		if p := r.peer(node); p != nil {
 			p.inquireAt, p.told, p.current, p.offered, p.pages, p.has = 0, false, false, false, nil, nil
-			p.overflow = overflow{}
+			p.overflow.listed, p.overflow.needed, p.overflow.short = false, false, false
 			p.resume()
 		}
 	}
@@ -130,7 +137,11 @@ func (s *Shelf) Retry(node unit.NodeID) {
 }
 
 func (s *Shelf) askAfresh(r *row) {
-	for _, p := range r.peers {
+	s.askAgain(r, r.peers...)
+}
+
+func (s *Shelf) askAgain(r *row, peers ...*peer) {
+	for _, p := range peers {
 		p.heard, p.inquireAt = false, 0
 	}
 	if r.owner == s.c.Self {
@@ -150,7 +161,7 @@ func (s *Shelf) Restoring() bool {
 
 // inquire returns when to ask a peer what it has. A node without volumes waits to be asked.
 func (s *Shelf) inquire(r *row, p *peer) unit.Mono {
-	if len(r.volumes) == 0 && !s.misses(r, p) && !s.entrusts(r, p) && !s.doubts(r) {
+	if len(r.volumes) == 0 && !s.misses(r, p) && !s.entrusts(r, p) && !s.doubts(r) && (r.owner != s.c.Self || !r.squeezed) {
 		return unit.Never
 	}
 	if !p.told && len(r.volumes) > 0 {
@@ -166,7 +177,7 @@ func (s *Shelf) inquire(r *row, p *peer) unit.Mono {
 }
 
 func (s *Shelf) inventoryAt(r *row, p *peer) unit.Mono {
-	if p.unanswered && (s.misses(r, p) || s.backs(r, p) || len(p.pages) > 0) {
+	if p.unanswered && (s.misses(r, p) || s.relies(r, p) || len(p.pages) > 0) {
 		return min(p.inquireAt, p.inquiredAt.Add(newsPeriod))
 	}
 	return p.inquireAt
@@ -177,6 +188,8 @@ func (s *Shelf) sendInventory(r *row, p *peer) {
 	s.c.Env.Send(p.node, m)
 	if p.unanswered {
 		p.current, p.offered = false, false
+	} else {
+		p.silentSince = s.now
 	}
 	p.inquiredAt, p.inquireAt = s.now, s.now.Add(inventoryPeriod)
 	if p.unanswered = true; m.Before == nil {
@@ -245,9 +258,9 @@ func (s *Shelf) hearCatalogue(r *row, p *peer, m *wire.Catalogue) {
 	}
 	if p.unanswered = false; s.backs(r, p) {
 		s.judgeBackup(r, p, m)
-		s.offerEntrusted(r, p)
 	}
 	if r.owner == s.c.Self {
+		s.offerEntrusted(r, p)
 		s.noteOverflow(p, m)
 		s.judgeOverflow()
 	}

@@ -18,6 +18,12 @@ func (s *Shelf) key() (key *wire.LogKey, known bool) {
 	return s.c.Key()
 }
 
+// canCheck reports whether the node could tell a peer's forgery of a row's volume, or has no need to.
+func (s *Shelf) canCheck(r *row, p *peer) bool {
+	_, known := s.key()
+	return known || r.owner != s.c.Self || s.isHalf(p)
+}
+
 // tag returns the proof of one of the edge's own volumes, or zero if it has no key.
 func (s *Shelf) tag(v wire.Volume, data []byte) proof.Tag {
 	key, _ := s.key()

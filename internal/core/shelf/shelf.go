@@ -58,14 +58,16 @@ type Shelf struct {
 	unread   []*unreadSlot
 	unsaved  map[uint32]int // So many writes of each slot are not yet synced.
 	syncedAt unit.Mono
+	keySlot  place // It has no Key until one is kept.
 
 	open        []*opened // The least recently used comes first.
 	reading     []place
 	tidyAt      unit.Mono
 	expectUntil unit.Mono // The edge waits this long to hear what its backups have.
 	parting     parting
-	standingBy  bool          // The node does not run its edge, and leaves the backups to the machine that does.
-	entrusted   *opened       // The disk has no room for this volume of the edge's.
+	standingBy  bool    // The node does not run its edge, and leaves the backups to the machine that does.
+	entrusted   *opened // The disk has no room for this volume of the edge's.
+	takenBy     unit.Mono
 	keptFrom    func() uint64 // It is nil until the edge's log is open.
 }
 
@@ -100,6 +102,8 @@ type label struct {
 	Owner  unit.NodeID `pb:"1"`
 	Volume wire.Volume `pb:"2"`
 	Check  uint64      `pb:"3" since:"7"` // It is the hash of the rest.
+
+	Key *wire.LogKey `pb:"4" since:"9"` // A slot that has this has no volume.
 }
 
 func (l label) check() uint64 {
@@ -140,6 +144,8 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Mono) *Shelf {
 		switch p.label, _, labelled = unwrap(logs[p.log()]); {
 		case logs[p.log()].Unread:
 			s.setAside(slot, nil)
+		case labelled && p.Key != nil && p.Owner == c.Self && s.keySlot.Key == nil:
+			s.keySlot = p
 		case labelled:
 			found = append(found, p)
 		default:
@@ -283,6 +289,7 @@ func (s *Shelf) Put(v wire.Volume, data []byte) {
 	if s.entrusted = nil; !s.wants(r, v) {
 		if r.lacks(v) && s.BackedUp(v) {
 			s.squeeze(r)
+			s.keepOpen(label{Owner: r.owner, Volume: v}, data) // Other peers may be halfway through it.
 		}
 		return
 	}
@@ -301,19 +308,29 @@ func (s *Shelf) finished(v wire.Volume, data []byte) wire.Volume {
 
 func (s *Shelf) store(r *row, v wire.Volume, data []byte) {
 	p, replaces := r.held[beginningOf(v)]
-	switch last := len(s.vacant) - 1; {
-	case replaces:
-	case last >= 0:
-		p.slot, s.vacant = s.vacant[last], s.vacant[:last]
-	default:
-		p.slot, s.slots = s.slots, s.slots+1
+	if !replaces {
+		p.slot = s.takeSlot()
 	}
 	p.label = label{Owner: r.owner, Volume: v}
-	p.Check = p.check()
-	s.write(p, append(protowire.AppendBytes(nil, codec.Marshal(&p.label)), data...))
+	s.save(&p, data)
 	r.saving = append(r.saving, p)
 	s.file(p)
 	s.tidy()
+}
+
+func (s *Shelf) takeSlot() (slot uint32) {
+	if last := len(s.vacant) - 1; last >= 0 {
+		slot, s.vacant = s.vacant[last], s.vacant[:last]
+		return slot
+	}
+	s.slots++
+	return s.slots - 1
+}
+
+// save fills in a label's checksum, and writes it with some data.
+func (s *Shelf) save(p *place, data []byte) {
+	p.Check = p.check()
+	s.write(*p, append(protowire.AppendBytes(nil, codec.Marshal(&p.label)), data...))
 }
 
 // Plan is the one that the shelf goes by.
@@ -325,18 +342,35 @@ func (s *Shelf) Self() unit.NodeID { return s.c.Self }
 // Own lists the volumes of the node's edge, oldest first. The list is valid until the shelf next changes.
 func (s *Shelf) Own() []wire.Volume { return s.rows[0].volumes }
 
-// Checked reports whether the label of one of those has a checksum.
-func (s *Shelf) Checked(v wire.Volume) bool { return s.rows[0].held[beginningOf(v)].Check != 0 }
+// Has reports whether a volume is one of those.
+func (s *Shelf) Has(v wire.Volume) bool { return s.rows[0].held[beginningOf(v)].Volume == v }
 
-// Load returns one of those if it is in memory. Otherwise it has the disk read, unless that is being done for others.
+// Checked reports whether it is, and its label has a checksum.
+func (s *Shelf) Checked(v wire.Volume) bool {
+	p := s.rows[0].held[beginningOf(v)]
+	return p.Check != 0 && p.Volume == v
+}
+
+// Load returns a Readable volume if it is in memory. Otherwise it sends for it, unless that is being done for others.
 func (s *Shelf) Load(v wire.Volume) (data []byte, ok bool) {
+	if !s.Has(v) {
+		return s.borrow(v)
+	}
 	return s.load(s.rows[0].held[beginningOf(v)])
 }
 
+func (s *Shelf) recall(l label) (data []byte, ok bool) {
+	i := slices.IndexFunc(s.open, func(o *opened) bool { return o.label == l })
+	if i < 0 {
+		return nil, false
+	}
+	data = s.open[i].data
+	s.keepOpen(l, data)
+	return data, true
+}
+
 func (s *Shelf) load(p place) (data []byte, ok bool) {
-	if i := slices.IndexFunc(s.open, func(o *opened) bool { return o.label == p.label }); i >= 0 {
-		data = s.open[i].data
-		s.keepOpen(p.label, data)
+	if data, ok = s.recall(p.label); ok {
 		return data, true
 	}
 	if len(s.reading) < maxOpen/2 && !slices.Contains(s.reading, p) {

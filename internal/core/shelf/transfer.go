@@ -11,7 +11,8 @@ import (
 // This file has a node fetch the volumes that a peer has offered, and lend its own.
 
 const (
-	maxTries = 5
+	maxTries       = 5
+	maxBorrowTries = 3 // These take 7 s. A reader may lose later events if it waits long for earlier ones.
 
 	// One piece is on its way at a time, and the log's frames wait behind it. So pieces grow only while they come within
 	// queueTime of the quickest. If one is slow to come, the line gets as long again for other traffic.
@@ -25,6 +26,7 @@ type transfer struct {
 	data           []byte
 	tries          int
 	askedAt, askAt unit.Mono
+	borrowed       bool // It is for a reader, and not for the disk.
 }
 
 // line is how long a piece the way from a peer takes without making a queue.
@@ -45,7 +47,9 @@ func (l *line) measure(bytes int, took time.Duration) {
 	}
 }
 
-func (p *peer) fetches() bool { return p.fetching != nil || len(p.offers) > 0 }
+func (p *peer) fetches() bool { return p.fetching != nil && !p.fetching.borrowed || len(p.offers) > 0 }
+
+func (p *peer) sends(v wire.Volume) bool { return p.fetching != nil && p.fetching.volume == v }
 
 // resume takes a sign that a peer is there, after which no question should be waiting out a back-off.
 func (p *peer) resume() {
@@ -69,12 +73,12 @@ func (p *peer) nextOffer(r *row) wire.Volume {
 
 // fetch asks a peer for the next piece if that is due, and returns when to call it again.
 func (s *Shelf) fetch(r *row, p *peer) unit.Mono {
-	if _, known := s.key(); !known && r.owner == s.c.Self && !s.isHalf(p) {
+	if !s.canCheck(r, p) {
 		return unit.Never
 	}
 	for p.fetching == nil && len(p.offers) > 0 && !r.busy() {
 		v := p.nextOffer(r)
-		coming := func(other *peer) bool { return other.fetching != nil && other.fetching.volume == v }
+		coming := func(other *peer) bool { return other.sends(v) && !other.fetching.borrowed }
 		if s.takes(r, v) && !slices.ContainsFunc(r.peers, coming) {
 			p.fetching = &transfer{volume: v, data: make([]byte, 0, v.Bytes)}
 		}
@@ -84,6 +88,10 @@ func (s *Shelf) fetch(r *row, p *peer) unit.Mono {
 	case t == nil:
 		return unit.Never
 	case s.now < t.askAt:
+	case t.borrowed && t.tries == maxBorrowTries:
+		p.fetching, p.overflow.silent, p.line = nil, true, line{}
+		p.inquireBy(s.now)
+		return s.now
 	case t.tries == maxTries:
 		p.fetching, p.offers, p.line = nil, nil, line{}
 		s.askAfresh(r) // Another peer may have been passed over for this one.
@@ -116,7 +124,11 @@ func (s *Shelf) hearPiece(r *row, p *peer, m *wire.Piece) {
 		return
 	}
 	p.fetching = nil
+	if t.borrowed {
+		s.takeBorrowed(p, t)
+	}
 	switch whole := sound(t.volume, t.data); {
+	case !whole && t.borrowed:
 	case !whole && r.owner == s.c.Self:
 		s.askAfresh(r)
 	case whole && s.takes(r, t.volume) && (s.isHalf(p) || !s.forged(r, t.volume, t.data)):
@@ -145,6 +157,8 @@ func (s *Shelf) lend(r *row, p *peer) {
 		data = s.inMemory(r, m.Volume)
 	}
 	data = data[min(max(m.From, 0), len(data)):]
-	s.c.Env.Send(p.node, &wire.Piece{Asked: *m, Data: data[:min(len(data), leastPiece+min(max(m.Extra, 0), MaxBytes))]})
+	piece := data[:min(len(data), leastPiece+min(max(m.Extra, 0), MaxBytes))]
+	s.c.Env.Send(p.node, &wire.Piece{Asked: *m, Data: piece})
 	p.lending = nil
+	s.noteLent(r, p, m.Volume, len(piece) == len(data))
 }

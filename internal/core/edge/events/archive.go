@@ -24,7 +24,7 @@ const (
 	// went on to the callers' limit would have them wait for every volume. See journal/slices.md.
 	workEighths, callerEighths = 3, 4
 
-	// Nothing waits for a disk that has saved no volume for this long, since it may be failing.
+	// Nothing waits for a disk that has saved no volume for this long, since it may be failing, nor longer for the standby of one that is full.
 	longestHold = time.Second
 	// A volume that has no room tries again so often.
 	roomPeriod = time.Second
@@ -45,8 +45,9 @@ type Archive struct {
 	goal     uint64 // The drafts are being filled up to this event. It is zero while too few wait.
 	floods   floods
 	saving   []unsaved
-	squeezed bool // Volumes have given way since reshelve last went back.
-	searched int  // The shelf had so many volumes when it was last searched for forgotten streams.
+	fullAt   unit.Mono // The drafts have had no room since then. It is Never while they have.
+	squeezed bool      // Volumes have given way since reshelve last went back.
+	searched int       // The shelf had so many volumes when it was last searched for forgotten streams.
 }
 
 // unsaved is a volume that has been put on the shelf, and waits for the disk.
@@ -63,7 +64,7 @@ type frameEnd struct {
 
 // OpenArchive goes on from the last of the history's events that a volume has.
 func OpenArchive(h *History, s *shelf.Shelf, log *commitlog.Log, pacer *work.Pacer) *Archive {
-	a := &Archive{history: h, shelf: s, log: log, pacer: pacer, synced: h.Next, floods: floods{backlog: map[unit.Tenant]*int{}}}
+	a := &Archive{history: h, shelf: s, log: log, pacer: pacer, synced: h.Next, fullAt: unit.Never, floods: floods{backlog: map[unit.Tenant]*int{}}}
 	a.recallStreams()
 	next := a.firstUnshelved()
 	a.whole.Next = next
@@ -81,11 +82,15 @@ func OpenArchive(h *History, s *shelf.Shelf, log *commitlog.Log, pacer *work.Pac
 func (a *Archive) firstUnshelved() uint64 {
 	next := a.history.First
 	for _, v := range a.shelf.Own() {
-		if a.covers(&v, next) && (!v.Surplus() || a.abridgement(v.Next-1) != nil) {
+		if a.covers(&v, next) && (!v.Surplus() || a.hasAbridgement(v.Next-1)) {
 			next = a.provenEnd(&v, next)
 		}
 	}
 	return next
+}
+
+func (a *Archive) hasAbridgement(number uint64) bool {
+	return slices.ContainsFunc(a.shelf.Own(), func(v wire.Volume) bool { return v.Abridged && a.covers(&v, number) })
 }
 
 // reshelve goes back for the events that memory alone still has, once a disk that made their volumes give way has room again.
@@ -127,14 +132,18 @@ func (a *Archive) Flush(now unit.Mono) unit.Mono {
 	h.release(shelved)
 	a.shelf.SetLogged(h.logged())
 
-	h.unshelvable = a.lacksRoom() || now >= a.patienceEnd()
-	h.HoldsLog = a.behind(now, a.synced, callerEighths)
-	switch {
-	case a.lacksRoom():
+	lacksRoom := a.lacksRoom()
+	if lacksRoom {
+		a.fullAt = min(a.fullAt, now)
 		a.finish(&a.whole)
 		a.shelf.Entrust(a.whole.Volume, a.whole.data)
+	}
+	h.unshelvable = now >= a.patienceEnd()
+	h.HoldsLog = a.behind(now, a.synced, callerEighths)
+	switch {
+	case lacksRoom && h.unshelvable:
 		return now.Add(roomPeriod)
-	case a.Behind(now):
+	case lacksRoom, a.Behind(now):
 		return a.patienceEnd()
 	}
 	return unit.Never
@@ -159,10 +168,15 @@ func (a *Archive) Behind(now unit.Mono) bool { return a.behind(now, a.history.Ne
 // behind reports whether, of the events before one, so many eighths of what memory holds are in no synced volume.
 func (a *Archive) behind(now unit.Mono, next uint64, eighths int) bool {
 	h := a.history
-	return h.fill(h.shelved, next, call.KeptEvents/8*uint64(eighths), h.Room/8*eighths) && now < a.patienceEnd() && !a.lacksRoom()
+	return h.fill(h.shelved, next, call.KeptEvents/8*uint64(eighths), h.Room/8*eighths) && now < a.patienceEnd()
 }
 
-func (a *Archive) patienceEnd() unit.Mono { return a.shelf.StuckSince().Add(longestHold) }
+func (a *Archive) patienceEnd() unit.Mono {
+	if a.lacksRoom() {
+		return min(a.fullAt.Add(longestHold), a.shelf.TakenBy())
+	}
+	return a.shelf.StuckSince().Add(longestHold)
+}
 
 func (a *Archive) hasWork() bool {
 	if h := a.history; a.goal == 0 {
@@ -176,7 +190,7 @@ func (a *Archive) filled() bool {
 	return a.goal != 0 && (a.whole.Next == a.goal || len(a.whole.data) >= volumeBytes)
 }
 
-// lacksRoom reports whether they must stay in memory, until the disk has room for the smaller, or a backup has their events.
+// lacksRoom reports whether they must stay in memory, until the disk has room for the smaller, or a peer has their events.
 func (a *Archive) lacksRoom() bool {
 	return a.filled() && !a.fitsDisk() && !a.shelf.BackedUp(a.whole.Volume)
 }
@@ -238,7 +252,7 @@ func (a *Archive) shelve() {
 	if a.whole.Flooders != "" {
 		a.put(&a.abridged)
 	}
-	a.goal = 0
+	a.goal, a.fullAt = 0, unit.Never
 }
 
 func (a *Archive) finish(d *draft) {

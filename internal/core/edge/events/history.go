@@ -32,8 +32,8 @@ type History struct {
 	shelved     uint64 // Synced volumes have the events before this one.
 	wanted      uint64 // Those before this one are to go into a volume at once, since the log has no room for them.
 	cut         uint64 // The log may lack those before this one.
-	unshelvable bool   // The disk has no room for the next volume, or is not saving it.
-	entrusting  bool   // It had none for the last, which only backups have.
+	unshelvable bool   // No disk is saving the next volume.
+	entrusting  bool   // It had none for the last, which only peers have.
 	HoldsLog    bool   // So many synced events wait for a volume that the log's next frame must wait too, and with it the callers.
 }
 

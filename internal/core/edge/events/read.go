@@ -15,7 +15,7 @@ import (
 
 // Why a reader must ask again.
 var (
-	ErrLoading   = errors.New("the events are being read from the disk")
+	ErrLoading   = errors.New("the events are being read from the disk, or from another node")
 	ErrRestoring = errors.New("the events may be on their way from a backup, or from a disk that failed to read them")
 )
 
@@ -38,9 +38,8 @@ func (a *Archive) covers(v *wire.Volume, number uint64) bool {
 }
 
 func (a *Archive) find(number uint64, abridged bool) (found *wire.Volume) {
-	own := a.shelf.Own()
-	for i := range own {
-		if v := &own[i]; v.Abridged == abridged && a.covers(v, number) {
+	for v := range a.shelf.Readable() {
+		if v.Abridged == abridged && a.covers(v, number) {
 			if found = v; number < v.Rest || a.shelf.Checked(*v) { // Otherwise a damaged label may only claim that it was a renewal.
 				break
 			}
@@ -57,9 +56,9 @@ func (a *Archive) abridgement(number uint64) *wire.Volume { return a.find(number
 
 // firstAfter returns where, after a number, the first volume that counts begins, or else the history.
 func (a *Archive) firstAfter(number uint64, counts func(*wire.Volume) bool) uint64 {
-	first, own := a.history.First, a.shelf.Own()
-	for i := range own {
-		if v := &own[i]; number < v.First && v.First < first && counts(v) && a.covers(v, v.First) {
+	first := a.history.First
+	for v := range a.shelf.Readable() {
+		if number < v.First && v.First < first && counts(v) && a.covers(v, v.First) {
 			first = v.First
 		}
 	}
@@ -234,7 +233,7 @@ func (r *reading) passMissing(g call.Gap, to uint64) error {
 
 // readShelf goes on through one volume, or past one gap.
 func (r *reading) readShelf() error {
-	r.pacer.Spend(work.Lookup + work.Cost(len(r.shelf.Own()))*work.Glance/4)
+	r.pacer.Spend(work.Lookup + work.Cost(r.shelf.CountReadable())*work.Glance/4)
 	whole, abridged := r.volume(r.next), r.abridgement(r.next)
 	switch {
 	case abridged != nil && r.suffices(abridged):
@@ -281,10 +280,10 @@ func (r *reading) readFlooded(v *wire.Volume) error {
 // readVolume fills the page from a volume, up to a number at most.
 func (r *reading) readVolume(v *wire.Volume, end uint64) error {
 	checked := r.shelf.Checked(*v)
-	if !checked {
+	if !checked && r.shelf.Has(*v) {
 		end = min(end, r.firstAfter(r.next, func(other *wire.Volume) bool { return other.Abridged == v.Abridged }))
 	}
-	if end = min(end, r.history.First); r.next >= v.Rest && (checked || v.Bytes == 0) {
+	if end = min(end, r.history.First); r.next >= v.Rest && (checked || v.Bytes == 0 && r.shelf.Has(*v)) {
 		r.next = end
 		return nil
 	}

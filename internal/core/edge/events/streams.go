@@ -31,14 +31,14 @@ func (h *History) Note() record.Events {
 
 // recallStreams adds those that the volumes name.
 func (a *Archive) recallStreams() {
-	h, own := a.history, a.shelf.Own()
-	if len(h.Streams) == 0 || h.Streams[0].First <= 1 || len(own) == a.searched {
+	h, volumes := a.history, a.shelf.CountReadable()
+	if len(h.Streams) == 0 || h.Streams[0].First <= 1 || volumes == a.searched {
 		return
 	}
-	a.searched = len(own)
+	a.searched = volumes
 	follows := map[uint64]record.Stream{}
-	for i := range own {
-		if v := &own[i]; v.Follows.ID != 0 && v.First <= h.EndOf(h.Streams[0].ID) {
+	for v := range a.shelf.Readable() {
+		if v.Follows.ID != 0 && v.First <= h.EndOf(h.Streams[0].ID) {
 			follows[v.Stream] = record.Stream(v.Follows)
 		}
 	}

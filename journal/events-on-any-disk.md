@@ -1,0 +1,43 @@
+# An event lasts while any disk has it
+
+## The problem
+
+Model testers lost confirmed events in five ways on 0.9.0, each while a running node had them or had room. The shelf knew an edge's own disk and its backups, and each use of it had its own idea of who else counted.
+
+| Use | Who counted | Who counts now |
+| --- | --- | --- |
+| A reader | The leader's disk | Any peer that has listed the volume |
+| A volume that has no room | The backups | The backups and the standby |
+| `retire` | The backups, by the word of any stage but two | Every copy, by the word of a run that answers callers |
+| A volume's proof | Only a run that home had answered | Any run on the disk that had the key |
+
+## Readers of a full disk
+
+- **Hand the lead over before erasing anything.** That helps only a pair, and not an edge whose backups have the volumes. It also does nothing for two disks that are simply small.
+- **Make the reader wait until there is room.** That may be for good, and meanwhile the later events leave memory.
+- **Lend the volume to the reader, in memory (chosen).** The shelf already knew which volumes each peer has beyond its own, for `retire` and for a stop. A reader now searches those too, and the usual transfer brings one into the cache of six. No message is new, so 0.9.0 lends as well.
+
+A peer's list is only its word. So a borrowed volume is never passed over by its label, and is checked like a fetched one before any of it is shown.
+The standby is asked first. Another peer is asked after each second of silence, and the reader is told of a gap when all have been silent for 7 s.
+
+## Volumes that have no room
+
+They were offered to the backups alone, one each 250 ms, and neither the log nor the callers waited for that. So a compaction cut events from both halves' logs that only the leader's memory had.
+
+My first draft treated such a volume like one that waits for the disk, with a second's patience. Three tests of full disks then failed: a compaction that waits for peers that will never answer makes an edge refuse renewals, as 347 of 3,414 in one of them.
+Waiting only 250 ms for a peer to ask failed the same three. Now only a standby is waited for, since a pair promises every event, and a leader that cannot renew hands over.
+It has 250 ms to ask, and a second in all. Any peer is asked 20 ms after the last piece whether the volume is saved.
+
+## The key of a run that goes on alone
+
+The secret that proves a volume is kept out of the log, because backups have copies of that. Home keeps it, and the boot mark does until a reboot. A run that went on alone had neither.
+
+- **Tag the volumes afterwards.** That works at any feature version, but not for a volume that the edge had no room for, and it needs backups that fetch a volume a second time. The frames of such a run need the secret as well.
+- **Keep the secret on the edge's own disk (chosen).** It lies in a slot of the shelf that no row lists. A new kind of log would have needed a place in the journal and the boot mark, and one bad block in it would have kept the node down. A slot that cannot be read only costs the secret.
+
+It is saved once home has committed it, and only for an edge that may go on alone. It is used only for a log whose key has the same `From` and `Since`.
+
+## What is left
+
+- Volumes that a run made alone below feature version 9 still have no proof.
+- A log that has no room gives up its renewals, which no volume holds. Keeping those in volumes would let them displace admits. Handing the lead over sooner needs a standby to say how much room it has, or two small disks would pass the lead to and fro.
