@@ -39,6 +39,14 @@ type roll struct {
 
 func (r *roll) agreed(home wire.Group) bool { return r.keptBy != nil && *r.keptBy == home }
 
+// AgreedKey returns the log's key if home has committed it, or else nil.
+func (s *Shipper) AgreedKey() *wire.LogKey {
+	if key := s.roll.Wanted.Key; key != nil && s.roll.keptBy != nil {
+		return key
+	}
+	return nil
+}
+
 func (r *roll) lists(node unit.NodeID) bool {
 	return slices.ContainsFunc(r.Wanted.Backups, func(l wire.Listing) bool { return l.Node == node })
 }

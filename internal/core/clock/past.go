@@ -11,7 +11,9 @@ import (
 
 // past has two ages. Each is at least as long as anything that was stated in it, so what is older has ended.
 type past struct {
-	lead, olderLead time.Duration // The time may have been so far ahead in each.
+	lead, olderLead time.Duration // The time may have been so far ahead in each, when an expiry was stated.
+	present         time.Duration // It may have been so far ahead before the last frame.
+	stated          bool          // An expiry has been stated since.
 
 	battery   Sighting      // This is the latest. Its Deducted is what the time has lost against that clock, as in a freeze.
 	olderLoss time.Duration // So much of that is from before this age.
@@ -36,16 +38,27 @@ func (c *Clock) closestLead() time.Duration {
 	return lead
 }
 
-// Remember is called whenever expiries or leases may have been stated. Its function says how long any can last.
-func (c *Clock) Remember(longest func() time.Duration) {
+// Remember comes before each frame. Its function says how long an expiry or a lease can last.
+// It returns the lead that a log must have, which allows for any expiry that is stated before the next call.
+func (c *Clock) Remember(longest func() time.Duration) time.Duration {
 	p := &c.count.past
 	if c.mono >= p.ageEnds {
 		p.battery.Deducted -= p.olderLoss
 		p.olderLead, p.lead, p.olderLoss, p.ageEnds = p.lead, 0, p.battery.Deducted, c.mono.Add(longest())
 	}
-	if c.trusted {
-		p.lead = max(p.lead, min(c.closestLead(), MaxLead))
+	if p.present = 0; c.trusted {
+		p.present = min(c.closestLead(), MaxLead)
 	}
+	if p.stated {
+		p.lead, p.stated = max(p.lead, p.present), false
+	}
+	return max(c.PastLead(), p.present)
+}
+
+// NoteExpiry takes the news that one has been stated.
+func (c *Clock) NoteExpiry() {
+	p := &c.count.past
+	p.lead, p.stated = max(p.lead, p.present), true
 }
 
 // PastLead bounds how far the time was ahead when an expiry that still stands was stated.

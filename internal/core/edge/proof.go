@@ -56,9 +56,8 @@ func (r *Runner) LogKey() (key *wire.LogKey, known bool) {
 	case starting != nil && starting.Register() != nil:
 		return starting.Register().Key, true
 	case r.judging != nil:
-		logged := r.state.Backups
-		if secret := r.shelf.SecretOf(logged.Wanted.Key); secret != (proof.Secret{}) {
-			return logged.WithPrivateSecret(secret).Wanted.Key, true
+		if secret, _ := r.state.Backups.PrivateSecret(); secret != (proof.Secret{}) {
+			return r.state.Backups.Wanted.Key, true
 		}
 	}
 	return nil, !r.plan.WantsProof()

@@ -59,8 +59,8 @@ func (rec *Store) KeepCount(p *plan.Plan) {
 	case len(count.Leaps()) > 0 || count.Ahead() > time.Millisecond:
 		count.Forget(rec.clock.Earliest(), rec.reach(p))
 	}
-	rec.clock.Remember(func() time.Duration { return rec.reach(p) })
-	if lead := rec.clock.PastLead(); lead > rec.State.Lead && p.Allows(plan.MendedFeatures) || lead < rec.State.Lead && rec.clock.Mono() >= logged.sightAt {
+	lead := rec.clock.Remember(func() time.Duration { return rec.reach(p) })
+	if lead > rec.State.Lead && p.Allows(plan.MendedFeatures) || lead < rec.State.Lead && rec.clock.Mono() >= logged.sightAt {
 		rec.State.Lead, rec.stateDue = (lead + leadGrain - 1).Truncate(leadGrain), true
 	}
 	if logged.measures != count.Measures() {

@@ -69,7 +69,9 @@ func (rec *Store) RecordEvent(k book.Key, v book.Event, text []byte, entry book.
 		logged.Covered = rec.State.Breaks.Apart && !v.Ends() && (v.Covers || rec.Book.Covered(k))
 		rec.enc.Event(now, text, logged, rec.spendOn(r), v)
 	}
-	rec.History.Add(v, now, text, &entry, r)
+	if rec.History.Add(v, now, text, &entry, r); !v.Ends() {
+		rec.clock.NoteExpiry()
+	}
 }
 
 // RecordCover logs that a live entry has been covered with no event.
