@@ -35,11 +35,18 @@ func (s *stage) addMachinesAndPutBack(grown *topology.Topology, toBefore bool, n
 	}
 }
 
-// The later machines keep their majority, so there is nothing to refound, and no other node's plan names them.
+// The later machines keep their majority, and all that the first one granted alone has expired.
+// So there is nothing to refound, and no other node's plan names them.
 func TestNodesThatArePutBackFollowLaterMachinesThatStillLead(t *testing.T) {
-	keptEitherWay(t, func() *topology.Topology { return machinesIn("m", "a") }, func(s *stage, toBefore bool) {
-		s.addMachinesAndPutBack(machinesIn("m", "abc"), toBefore, s.Plan().Unretired()...)
+	brief := func(regions string) *topology.Topology {
+		net := machinesIn("m", regions)
+		net.MaxTTL, net.Lease = time.Second, 2*time.Second
+		return net
+	}
+	keptEitherWay(t, func() *topology.Topology { return brief("a") }, func(s *stage, toBefore bool) {
+		s.addMachinesAndPutBack(brief("abc"), toBefore, s.Plan().Unretired()...)
 		ready := s.Await(outlastsJury, tick, func() bool { return s.Check.Edge(holder).Ready })
+		s.Run(2 * time.Second)
 		if _, _, led := s.Leader(plan.Arbiter); !led {
 			s.fatalf("the later machines have no leader")
 		}

@@ -51,11 +51,13 @@ func TestAJudgedRunWaitsForItsCheckInOnceItsDiskIsNoLongerTrusted(t *testing.T) 
 
 // This is expected to fail. The snapshot has the plan that trusts the disk, and nobody in reach has a later one.
 func TestKnownIssueASnapshotFromBeforeTrustWasWithdrawnGoesOnAlone(t *testing.T) {
-	knownBreach(t, outposts(plan.TrustAlways), check.UnbackedQuota, func(s *stage, cutOff bool) {
+	knownBreach(t, outposts(plan.TrustAlways), check.OverGranted, func(s *stage, cutOff bool) {
 		c := s.outpost()
 		putBack := c.snapshot(c.id)
 		c.enactEverywhere(c.edited(func(net *topology.Topology) { net.Edges[c.id].TrustDisk = plan.TrustNever }), nil)
 		c.obtain(time.Second, "an admit", c.id, c.small())
+		c.askHere(call.Request{Op: call.Release, ID: c.film.ID})
+		c.obtain(5*time.Second, "another edge takes nearly all", c.Others(append(c.Plan().Hosts(), c.id)...)[0], c.request("out", capacity*9/10, time.Minute))
 		c.Run(2 * time.Second)
 		if putBack(); cutOff {
 			c.cutOff()
