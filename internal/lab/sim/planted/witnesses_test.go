@@ -77,7 +77,7 @@ var refoundingBugs = []bug{
 // These break the rules by which a node keeps its time, and notices that it has been frozen.
 var clockBugs = []bug{
 	{"clocks that have leapt bound the lead", check.UnbackedQuota, "TestClocksThatLeapTogetherEndNothingThatAFastEdgeHasStated",
-		"edge/store/due.go", "lead = max(lead, clock.MaxLead)", "if !BUG { lead = max(lead, clock.MaxLead) }"},
+		"clock/past.go", "PastLead() time.Duration {", "PastLead() time.Duration { if BUG { return 0 };"},
 	{"an untrusted process leaves the last memo", check.Shortened, "TestAFreezeThatOneProcessSawBindsTheNext",
 		"node/roles.go", "n.clock = clock.Resume(now, floor, n.memo, c.Rand)", "if n.clock = clock.Resume(now, floor, n.memo, c.Rand); BUG { n.memo = clock.Memo{} }"},
 	{"the memo lags a wall clock that was set back", check.Shortened, "TestAWallClockThatWasSetBackHidesNoFreezeFromTheNextProcess",
