@@ -169,8 +169,7 @@ func TestAnEdgeThatIsStoppedWhileItGoesOnAloneLosesNothing(t *testing.T) {
 
 func TestADiskThatIsLostWhileItsEdgeGoesOnAloneLeavesAFence(t *testing.T) {
 	atOutpost(t, plan.TrustAlways, func(c *outpost) {
-		home, _ := c.Plan().Home(c.id)
-		c.sever([]unit.NodeID{c.id}, c.members(home))
+		c.cutOff()
 		c.reboot(time.Second)
 		lost := c.small()
 		c.obtain(tick, "it admits", c.id, lost)

@@ -75,6 +75,21 @@ func TestTheEventsOfARunThatWentOnAloneOutlastALaterLostDisk(t *testing.T) {
 	}, littleMemory)
 }
 
+func TestItsEventsOutlastADiskThatIsLostBeforeHomeIsBack(t *testing.T) {
+	scriptOn(t, outposts(plan.TrustAlways), 2, func(s *stage) {
+		c := s.outpost()
+		home, _ := c.Plan().Home(c.id)
+		c.sever([]unit.NodeID{c.id}, c.members(home))
+		c.reboot(time.Second)
+		made := c.makeEvents(c.id, c.film.ID)
+		c.Run(3 * time.Second)
+		c.m.PowerOff()
+		c.HealAll()
+		c.outliveDisk(c.id, []string{c.film.ID})
+		c.expectEveryEvent(c.id, made)
+	}, littleMemory)
+}
+
 // besideAFullLeader lets a story leave the leader's volumes no room, while its log has all that it needs.
 func besideAFullLeader(t *testing.T, story func(c *couple, fill func())) {
 	full := map[unit.NodeID]bool{}
