@@ -69,7 +69,8 @@ func (rec *Store) RecordEvent(k book.Key, v book.Event, text []byte, entry book.
 		logged.Covered = rec.State.Breaks.Apart && !v.Ends() && (v.Covers || rec.Book.Covered(k))
 		rec.enc.Event(now, text, logged, rec.spendOn(r), v)
 	}
-	if rec.History.Add(v, now, text, &entry, r); !v.Ends() {
+	rec.History.Add(v, now, text, &entry, r)
+	if !v.Ends() {
 		rec.clock.NoteExpiry()
 	}
 }
