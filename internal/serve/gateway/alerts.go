@@ -18,6 +18,8 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/api/reason"
 	"headroom/internal/config/placement"
+	"headroom/internal/core/fair"
+	"headroom/internal/serve/access"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/uplink"
 )
@@ -26,7 +28,7 @@ import (
 // so any gateway may take any notification, and take it twice.
 
 const (
-	alertsPath = "/alerts"
+	alertsPath = access.Alerts
 	// outageLabel on an alert names the circuit, duct or node that is down.
 	outageLabel = "headroom_outage"
 	defaultHold = 30 * time.Second
@@ -34,16 +36,63 @@ const (
 	// Alertmanager repeats a notification that gets a status of 500 or more, and gives up on any other.
 	alertPatience = 8 * time.Second
 	alertPause    = 50 * time.Millisecond
+
+	// Alertmanager writes over 170 bytes for an alert, so its largest notification has fewer.
+	maxAlerts  = 200_000
+	alertBytes = 768 // One takes about so much memory once it is decoded, however short it is.
 )
 
 // notification is the part of the webhook's body that matters here.
 type notification struct {
 	TruncatedAlerts int `json:"truncatedAlerts"`
 	Alerts          []struct {
-		Status      string            `json:"status"`
-		Labels      map[string]string `json:"labels"`
-		Fingerprint string            `json:"fingerprint"`
+		Status      string           `json:"status"`
+		Labels      map[label]string `json:"labels"`
+		Fingerprint string           `json:"fingerprint"`
 	} `json:"alerts"`
+}
+
+// label is the name of one that matters here. All others share the empty name, so that any number of them take no memory.
+type label string
+
+func (l *label) UnmarshalText(name []byte) error {
+	if *l = ""; string(name) == outageLabel || string(name) == "alertname" {
+		*l = label(name)
+	}
+	return nil
+}
+
+// alertCount counts the alerts of a notification without keeping any, even if it has several lists.
+type alertCount int
+
+func (n *alertCount) UnmarshalJSON(list []byte) error {
+	var alerts []struct{}
+	err := json.Unmarshal(list, &alerts)
+	*n += alertCount(len(alerts))
+	return err
+}
+
+// takeRoomForAlerts counts what a notification will take once it is decoded, or refuses it.
+func (t *trip) takeRoomForAlerts(body []byte) error {
+	var n struct {
+		Alerts alertCount `json:"alerts"`
+	}
+	if err := json.Unmarshal(body, &n); err != nil {
+		return reason.InvalidRequest.New(notAlerts(body).Error())
+	}
+	if n.Alerts > maxAlerts {
+		return reason.TooLarge.Errorf("the notification has %d alerts; the limit is %d", n.Alerts, maxAlerts)
+	}
+	ps, bytes := &t.g.parties, int64(n.Alerts)*alertBytes
+	if !fair.Allows(int(t.party.held.Load()), int(ps.limit-ps.held.Load()-bytes)) { // Its body has been let onto its link already.
+		return errBusy
+	}
+	t.hold(bytes)
+	return nil
+}
+
+func notAlerts(body []byte) error {
+	return fmt.Errorf("the body is not JSON with a list of alerts, as Alertmanager's webhook sends it: %.80q", body)
 }
 
 func (g *gateway) serveAlerts(w http.ResponseWriter, r *http.Request) {
@@ -74,6 +123,9 @@ func (g *gateway) takeAlerts(r *http.Request) error {
 		return err
 	}
 	body, err := t.readBody(r, make([]byte, 0, usualBytes))
+	if err == nil {
+		err = t.takeRoomForAlerts(body)
+	}
 	if err != nil {
 		return err
 	}
@@ -104,7 +156,7 @@ func ordersOf(body []byte, givenHold string) (orders []*v1.OutageOrder, faults [
 	}
 	var n notification
 	if err := json.Unmarshal(body, &n); err != nil || n.Alerts == nil {
-		return nil, nil, fmt.Errorf("the body is not JSON with a list of alerts, as Alertmanager's webhook sends it: %.80q", body)
+		return nil, nil, notAlerts(body)
 	}
 	if n.TruncatedAlerts > 0 {
 		faults = append(faults, fmt.Sprintf("max_alerts has cut %d off, so leave that setting out", n.TruncatedAlerts))

@@ -12,38 +12,21 @@ import (
 	"sync"
 	"time"
 
-	healthpb "google.golang.org/grpc/health/grpc_health_v1"
-	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
-	reflectionalpha "google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
-
 	"headroom/api"
-	v1 "headroom/api/headroomv1"
 	"headroom/api/reason"
-	"headroom/internal/core/wire"
+	"headroom/internal/serve/access"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/uplink"
 )
 
-// shape says which sides of a method are streams.
-type shape int
-
-const (
-	unary shape = iota
-	feed        // One request gets many responses.
-	twoWay
-)
-
-// streams lists the methods that are not unary.
-var streams = map[string]shape{
-	v1.AdmissionService_WatchEvents_FullMethodName:                       feed,
-	healthpb.Health_Watch_FullMethodName:                                 feed,
-	v1.AdmissionService_BatchStream_FullMethodName:                       twoWay,
-	reflectionpb.ServerReflection_ServerReflectionInfo_FullMethodName:    twoWay,
-	reflectionalpha.ServerReflection_ServerReflectionInfo_FullMethodName: twoWay,
+// ruleOf takes a path that only a newer node knows for a unary method.
+func ruleOf(path string) access.Rule {
+	rule, _ := access.Of(path)
+	return rule
 }
 
 // A call of each shape can tie up so much beside its messages: a window for each side that streams.
-var shapeBytes = [...]int{unary: callBytes, feed: callBytes + uplink.Window, twoWay: 2 * (callBytes + uplink.Window)}
+var shapeBytes = [...]int{access.Unary: callBytes, access.Feed: callBytes + uplink.Window, access.TwoWay: 2 * (callBytes + uplink.Window)}
 
 // passedOn are the headers of a request that mean something to a node, beside its route and token.
 var (
@@ -78,7 +61,7 @@ var (
 
 // forward passes a call on. An error that it returns may come after some of a stream's messages.
 func (g *gateway) forward(w http.ResponseWriter, r *http.Request, to route) error {
-	began, shape := time.Now(), streams[r.URL.Path]
+	began, shape := time.Now(), ruleOf(r.URL.Path).Shape
 	ctx := r.Context()
 	if deadline := deadlineOf(r, began); !deadline.IsZero() {
 		var cancel context.CancelFunc
@@ -92,7 +75,7 @@ func (g *gateway) forward(w http.ResponseWriter, r *http.Request, to route) erro
 	}
 	defer t.end()
 	var body []byte
-	if shape != twoWay {
+	if shape != access.TwoWay {
 		buffer := buffers.Get().(*[usualBytes]byte)
 		defer buffers.Put(buffer)
 		if body, err = t.readBody(r, buffer[:0]); err != nil {
@@ -105,7 +88,7 @@ func (g *gateway) forward(w http.ResponseWriter, r *http.Request, to route) erro
 		return errLongHead
 	}
 	defer g.working(ctx)()
-	if shape != unary {
+	if shape != access.Unary {
 		return t.stream(ctx, w, r, head, body)
 	}
 	response, err := t.exchange(ctx, r.URL.Path, head, body)
@@ -136,10 +119,7 @@ func deadlineOf(r *http.Request, from time.Time) time.Time {
 
 // readBody waits for the whole request, so that a slow caller ties up nothing at the node.
 func (t *trip) readBody(r *http.Request, body []byte) ([]byte, error) {
-	limit := api.MaxMessageBytes
-	if strings.HasPrefix(r.URL.Path, adminPrefix) || r.URL.Path == alertsPath { // A storm of alerts comes in one notification.
-		limit = wire.MaxBytes
-	}
+	limit := max(ruleOf(r.URL.Path).MaxBytes, api.MaxMessageBytes) // The node holds it to any lower one.
 	for {
 		if max(int64(len(body)), r.ContentLength) > int64(limit+prefixBytes) {
 			return nil, reason.TooLarge.Errorf("the message is over the limit of %d bytes", limit)

@@ -15,11 +15,12 @@ import (
 
 	"headroom/api"
 	"headroom/api/reason"
+	"headroom/internal/serve/access"
 	"headroom/internal/serve/intake"
 )
 
 const (
-	gatePath = "/gate"
+	gatePath = access.Gate
 	// advisoryHeader has the reason for which a viewer who passes would have been refused.
 	advisoryHeader = "Headroom-Advisory"
 

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"headroom/client"
+	"headroom/internal/serve/access"
 	"headroom/internal/serve/http1"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/port"
@@ -126,11 +127,13 @@ func (g *gateway) newHTTP2() *rpc.Server {
 		Memory:         intake.MemoryOf,
 		Log:            g.Log,
 	})
-	for path, shape := range streams {
-		if shape == twoWay {
+	for path, rule := range access.All() {
+		switch rule.Shape {
+		case access.TwoWay:
 			s.RegisterStream(path, nil)
-		} else {
+		case access.Feed:
 			s.RegisterFeed(path, nil)
+		case access.Unary:
 		}
 	}
 	return s
@@ -140,7 +143,7 @@ func (g *gateway) newHTTP1() *http1.Server {
 	return http1.NewServer(http1.Config{
 		Handler:        g,
 		Shortcut:       func(*http1.Exchange) bool { return false },
-		Streams:        func(path string) bool { return streams[path] == feed },
+		Streams:        func(path string) bool { return ruleOf(path).Shape == access.Feed },
 		Connect:        port.Connect,
 		MaxHeaderBytes: maxHeaderBytes,
 		IdleTimeout:    idleTimeout,

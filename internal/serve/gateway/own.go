@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -20,6 +21,7 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/api/reason"
 	"headroom/client"
+	"headroom/internal/serve/access"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/message"
 	"headroom/internal/serve/rpc"
@@ -28,39 +30,47 @@ import (
 // This file has what the gateway answers itself, when a call names no edge.
 
 const (
-	healthPath  = "/healthz"
-	metricsPath = "/metrics"
+	healthPath  = access.Health
+	metricsPath = access.Metrics
 
-	maxOwnRequestBytes = 4 << 10
-	searchesAtOnce     = 2 // For each token. Others wait.
+	maxOwnRequestBytes = 4 << 10 // It does not count them.
+	searchesAtOnce     = 2       // For each token. Others wait.
 	// A search leaves the connections that it opens for the next, while the gateway has no more than these.
 	linksKeptBySearch = 1024
 )
 
+// serveAt adds a route, which package access must know.
+func serveAt(mux *http.ServeMux, method, path string, h http.HandlerFunc) {
+	if access.Declared(path); path == "/" {
+		path += "{$}"
+	}
+	mux.Handle(method+" "+path, h)
+}
+
 func (g *gateway) ownRoutes() *http.ServeMux {
 	mux := http.NewServeMux()
 	healthy := func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }
-	mux.HandleFunc("GET "+healthPath, healthy)
-	mux.HandleFunc("OPTIONS "+healthPath, healthy) // HAProxy's default method, and with no path its default request.
-	mux.HandleFunc("OPTIONS /{$}", healthy)
+	serveAt(mux, http.MethodGet, healthPath, healthy)
+	serveAt(mux, http.MethodOptions, healthPath, healthy) // HAProxy's default method, and with no path its default request.
+	serveAt(mux, http.MethodOptions, "/", healthy)
 	serveOwn(mux, healthpb.Health_Check_FullMethodName, checkHealth)
-	mux.HandleFunc("POST "+healthpb.Health_Watch_FullMethodName, func(w http.ResponseWriter, r *http.Request) {
+	serveAt(mux, http.MethodPost, healthpb.Health_Watch_FullMethodName, func(w http.ResponseWriter, r *http.Request) {
 		// gRPC's clients take this to mean healthy for as long as they are connected.
 		writeError(w, r, reason.NotSupported.New("a gateway is healthy for as long as it answers; call Check"))
 	})
 	serveOwn(mux, v1.AdmissionService_List_FullMethodName, searching(g, (*client.Directory).Search))
 	serveOwn(mux, v1.AdmissionService_ListRejections_FullMethodName, searching(g, (*client.Directory).SearchRejections))
-	mux.Handle("GET "+metricsPath, g.forOperators(promhttp.HandlerFor(g.Metrics, promhttp.HandlerOpts{})))
-	mux.Handle("GET "+gatePath, &gate{gateway: g})
-	mux.HandleFunc("POST "+alertsPath, g.serveAlerts)
+	serveAt(mux, http.MethodGet, metricsPath, g.forOperators(promhttp.HandlerFor(g.Metrics, promhttp.HandlerOpts{})))
+	serveAt(mux, http.MethodGet, gatePath, (&gate{gateway: g}).ServeHTTP)
+	serveAt(mux, http.MethodPost, alertsPath, g.serveAlerts)
 	return mux
 }
 
 func serveOwn[Q, A any](mux *http.ServeMux, name string, method func(context.Context, *Q) (*A, error)) {
-	mux.Handle("POST "+name, message.WithReasons(connect.NewUnaryHandlerSimple(name, func(ctx context.Context, request *Q) (*A, error) {
+	serveAt(mux, http.MethodPost, name, message.WithReasons(connect.NewUnaryHandlerSimple(name, func(ctx context.Context, request *Q) (*A, error) {
 		answer, err := method(ctx, request)
 		return answer, message.ConnectError(err)
-	}, codecs, rpc.ReadLimit(maxOwnRequestBytes))))
+	}, codecs, rpc.ReadLimit(min(access.Declared(name).MaxBytes, maxOwnRequestBytes)))).ServeHTTP)
 }
 
 // checkHealth says nothing of the edges: a balancer that dropped gateways for a dead edge would drop them all.
@@ -128,16 +138,17 @@ func (g *gateway) tryToken(ctx context.Context, authorization, method string, re
 	return false, refusal
 }
 
-// forOperators serves only tokens that may read an edge's status. While no edge answers, the last verdict holds.
-func (g *gateway) forOperators(next http.Handler) http.Handler {
-	if g.TLS == nil {
-		return next
-	}
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+// forOperators serves only callers who may read an edge's status, and on loopback the gateway's own account. While no edge answers, the last verdict holds.
+func (g *gateway) forOperators(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
 		authorization := r.Header.Get("Authorization")
+		if g.TLS == nil && strings.TrimSpace(authorization) == "" { // Any other account's call has been given a header.
+			next.ServeHTTP(w, r)
+			return
+		}
 		accepted, refusal := g.tryToken(r.Context(), authorization, v1.StatusService_GetEdge_FullMethodName, &v1.GetEdgeRequest{})
 		p := g.parties.of(authorization)
-		if p != g.parties.strangers && (accepted || refusal != nil) {
+		if (p != g.parties.strangers || g.TLS == nil) && (accepted || refusal != nil) { // On loopback, edges take all without a valid token alike.
 			p.seesStatus.Store(accepted)
 		}
 		if !accepted && !p.seesStatus.Load() {
@@ -145,7 +156,7 @@ func (g *gateway) forOperators(next http.Handler) http.Handler {
 			return
 		}
 		next.ServeHTTP(w, r)
-	})
+	}
 }
 
 // searching makes a method of a search of the fleet.

@@ -14,6 +14,8 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/api/reason"
 	"headroom/client"
+	"headroom/internal/core/plan"
+	"headroom/internal/serve/access"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/message"
 	"headroom/internal/serve/uplink"
@@ -29,10 +31,7 @@ var (
 	errNeedsHTTP2  = reason.NotSupported.New("gRPC and BatchStream need HTTP/2; over HTTP/1.1, send JSON, and call Batch")
 )
 
-var (
-	admissionPrefix = "/" + v1.AdmissionService_ServiceDesc.ServiceName + "/"
-	adminPrefix     = "/" + v1.AdminService_ServiceDesc.ServiceName + "/"
-)
+var admissionPrefix = "/" + v1.AdmissionService_ServiceDesc.ServiceName + "/"
 
 // route is where a call goes, and on whose authority.
 type route struct {
@@ -138,7 +137,7 @@ func (g *gateway) check(r request) error {
 	switch {
 	case g.TLS != nil && r.header("Authorization") == "" && !r.isOpen():
 		return errNoToken
-	case !r.http2 && (grpc || streams[r.path] == twoWay):
+	case !r.http2 && (grpc || ruleOf(r.path).Shape == access.TwoWay):
 		return errNeedsHTTP2
 	case grpc: // Browsers cannot speak it.
 		return nil
@@ -157,9 +156,10 @@ func (r request) isProbe() bool {
 	return r.path == healthPath || r.path == "/" && r.method == http.MethodOptions || strings.HasPrefix(r.path, "/grpc.health.")
 }
 
-// isOpen reports whether a request needs no token. The live page's files do not, and a node refuses any other GET.
+// isOpen reports whether a request needs no token. A newer node's live page may have other files, and that refuses any other GET.
 func (r request) isOpen() bool {
-	return r.isProbe() || r.method == http.MethodGet && r.path != gatePath && r.path != metricsPath
+	rule, known := access.Of(r.path)
+	return rule.Role == plan.RoleNone || !known && r.method == http.MethodGet
 }
 
 func isLocalName(host string) bool {

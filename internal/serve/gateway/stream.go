@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/serve/access"
 	"headroom/internal/serve/rpc"
 	"headroom/internal/serve/uplink"
 )
@@ -40,7 +41,7 @@ func (t *trip) stream(ctx context.Context, w http.ResponseWriter, r *http.Reques
 	large := &largeMessage{parties: &t.g.parties, party: t.party}
 	defer large.free()
 	go t.cutOffUnread(r.Context(), over, call, large)
-	if streams[r.URL.Path] == twoWay {
+	if ruleOf(r.URL.Path).Shape == access.TwoWay {
 		go t.pump(call, r.Body)
 	} else {
 		call.Send(request, true)

@@ -65,11 +65,13 @@ var errTooMuch = fmt.Errorf("the message has too much in it; the limits are %d o
 // decoding it. A few hundred bytes of gzip would otherwise take the core for 50 ms.
 func checkShape(b []byte, m proto.Message) error {
 	objects, values := mostObjects, mostValues
-	switch _, batch := m.(*v1.BatchRequest); {
-	case batch:
+	switch m.(type) {
+	case *v1.BatchRequest, *v1.ChangeOutagesRequest:
 		objects, values = objects/2*api.MaxBatch+1, values*api.MaxBatch
-	case m.ProtoReflect().Descriptor().ParentFile() == v1.File_headroom_v1_admin_proto:
-		return nil
+	default:
+		if m.ProtoReflect().Descriptor().ParentFile() == v1.File_headroom_v1_admin_proto { // Its lists hold no messages.
+			return nil
+		}
 	}
 	for i, quoted := 0, false; i < len(b) && objects >= 0 && values >= 0; i++ {
 		switch c := b[i]; {

@@ -88,7 +88,7 @@ func messagesLeft(b []byte, m protoreflect.MessageDescriptor, left int) int {
 		if size < 0 {
 			break
 		}
-		if field := fields.ByNumber(number); kind == protowire.BytesType && field != nil && field.Message() != nil {
+		if field := fields.ByNumber(number); kind == protowire.BytesType && field != nil && field.Message() != nil && !field.IsMap() {
 			_, _, tagSize := protowire.ConsumeTag(b)
 			inner, _ := protowire.ConsumeBytes(b[tagSize:])
 			left = messagesLeft(inner, field.Message(), left-1)

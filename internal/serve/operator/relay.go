@@ -13,6 +13,7 @@ import (
 	"headroom/api/reason"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/serve/access"
 )
 
 // smallFleet is as many nodes as an edge deals with itself, where steward machines could. Beyond it the books of all
@@ -120,14 +121,15 @@ func isStatus(method string) bool {
 	return strings.HasPrefix(method, "/"+v1.StatusService_ServiceDesc.ServiceName+"/")
 }
 
-// serveRelayed leaves the check for an admin's token to the node that acts on an order.
+// serveRelayed holds an operator's call to its rule again, since the node that passes it on may be a thief's.
 func (s *Service) serveRelayed(ctx context.Context, q question) (reply, error) {
 	if q.Relayed == nil {
 		return reply{}, reason.InvalidRequest.New("no call was given")
 	}
 	service := v1.StatusService_ServiceDesc
 	if !isStatus(q.Relayed.Method) {
-		if service = v1.AdminService_ServiceDesc; !s.tokens(q.Token).Role.Allows(plan.RoleOperate) {
+		rule, _ := access.Of(q.Relayed.Method)
+		if service = v1.AdminService_ServiceDesc; !rule.Allows(new(s.tokens(q.Token))) {
 			return reply{}, ErrNotAdmin
 		}
 	}

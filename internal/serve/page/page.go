@@ -14,15 +14,16 @@ var files embed.FS
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
-// Register serves the page at /.
-func Register(mux *http.ServeMux) {
+// Paths lists where the page and its files are served.
+func Paths() []string { return []string{"/", "/page.css", "/page.js", "/dom.js", "/rejects.js"} }
+
+// Handler serves any of those.
+func Handler() http.Handler {
 	static := http.FileServerFS(files)
-	for _, pattern := range []string{"GET /{$}", "GET /page.css", "GET /page.js", "GET /dom.js", "GET /rejects.js"} {
-		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-			w.Header().Set("Content-Security-Policy", policy)
-			w.Header().Set("X-Content-Type-Options", "nosniff")
-			w.Header().Set("Cache-Control", "no-cache")
-			static.ServeHTTP(w, r)
-		})
-	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Security-Policy", policy)
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set("Cache-Control", "no-cache")
+		static.ServeHTTP(w, r)
+	})
 }

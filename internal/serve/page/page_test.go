@@ -34,7 +34,7 @@ func render(t *testing.T, service http.HandlerFunc, user string, args ...string)
 		t.Skip("this test needs chromium on the PATH")
 	}
 	mux := http.NewServeMux()
-	page.Register(mux)
+	mux.Handle("GET /", page.Handler())
 	mux.Handle("POST /headroom.v1.StatusService/", service)
 	mux.HandleFunc("GET /user", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintf(w, phone, user) })
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

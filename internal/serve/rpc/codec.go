@@ -63,11 +63,11 @@ func malformed(err error) error {
 }
 
 // firstMessage returns a message with its prefix, or nil if b does not hold a whole one yet.
-func (s *Server) firstMessage(b []byte) ([]byte, error) {
+func (c *Call) firstMessage(b []byte) ([]byte, error) {
 	if len(b) < prefixBytes {
 		return nil, nil
 	}
-	size, limit := int64(binary.BigEndian.Uint32(b[1:])), int64(s.config.MaxMessageBytes)
+	size, limit := int64(binary.BigEndian.Uint32(b[1:])), int64(c.maxBytes)
 	switch {
 	case size > limit:
 		return nil, reason.TooLarge.Errorf("the message has %d bytes; the limit is %d", size, limit)
@@ -89,7 +89,7 @@ func (c *Call) unpack(prefixed []byte) ([]byte, error) {
 	if err != nil {
 		return nil, malformed(err)
 	}
-	limit := c.conn.server.config.MaxMessageBytes
+	limit := c.maxBytes
 	if message, err = io.ReadAll(io.LimitReader(unzipped, int64(limit)+1)); len(message) > limit {
 		return nil, reason.TooLarge.Errorf("once decompressed, the message is over the limit of %d bytes", limit)
 	}

@@ -216,7 +216,7 @@ func (c *Call) receive(p part) ([]byte, error) {
 		}
 		return b, nil
 	}
-	request, err := c.conn.server.firstMessage(b)
+	request, err := c.firstMessage(b)
 	switch {
 	case err != nil:
 		c.finish(err)

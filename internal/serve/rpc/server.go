@@ -28,13 +28,16 @@ type Config struct {
 	// call's context from the connection's. Header takes a name in any case, and is valid only until Guard returns.
 	// A server without a guard serves no gRPC itself, and gives that to Handler too.
 	Guard func(ctx context.Context, method string, header func(name string) string) (context.Context, error)
+	// During, if set, derives the context of a gRPC call that has a goroutine from the Guard's. Its handler's return calls ended.
+	During func(ctx context.Context, method string) (_ context.Context, ended func())
 	// Handler serves the requests that are not gRPC, each on a goroutine of its own.
 	Handler http.Handler
 	// Shortcut may offer a quicker way to serve a POST that is not gRPC, or return nil. It stands in for
 	// Guard. If the shortcut then declines, the Handler sees only Host, Content-Type and Authorization.
 	Shortcut func(ctx context.Context, path string, header func(name string) string) (context.Context, Shortcut)
 
-	MaxMessageBytes int // This bounds a gRPC request, both before and after it is decompressed.
+	MaxMessageBytes int                     // This bounds a gRPC request, both before and after it is decompressed.
+	MaxBytesOf      func(method string) int // If set, it may give a method a lower bound as that is registered.
 	MaxHeaderBytes  uint32
 	MaxCalls        int                                  // This many may be open on one connection.
 	Patience        time.Duration                        // A request has about this long to arrive, and a response to be read.
@@ -58,6 +61,7 @@ type method struct {
 	shortcut Shortcut
 	quick    Quick
 	handler  Handler
+	maxBytes int
 	streams
 }
 
@@ -92,37 +96,52 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 	s.services[desc.ServiceName] = grpc.ServiceInfo{Metadata: desc.Metadata}
 	prefix := "/" + desc.ServiceName + "/"
 	for _, m := range desc.Methods {
-		s.methods[prefix+m.MethodName] = method{handler: func(stream *Stream) error {
+		s.register(prefix+m.MethodName, method{handler: func(stream *Stream) error {
 			response, err := m.Handler(service, stream.Context(), stream.ReceiveOnly, nil)
 			if err != nil {
 				return err
 			}
 			return stream.SendMsg(response)
-		}}
+		}})
 	}
 	for _, m := range desc.Streams {
 		handler := func(stream *Stream) error { return m.Handler(service, stream) }
-		s.methods[prefix+m.StreamName] = method{handler: handler, streams: streams{requests: m.ClientStreams, responses: m.ServerStreams}}
+		s.register(prefix+m.StreamName, method{handler: handler, streams: streams{requests: m.ClientStreams, responses: m.ServerStreams}})
 	}
 }
 
+func (s *Server) register(name string, m method) {
+	if m.maxBytes = s.config.MaxMessageBytes; s.config.MaxBytesOf != nil {
+		m.maxBytes = min(m.maxBytes, s.config.MaxBytesOf(name))
+	}
+	if handler := m.handler; handler != nil && s.config.During != nil {
+		m.handler = func(stream *Stream) error {
+			ctx, ended := s.config.During(stream.ctx, name)
+			defer ended()
+			stream.served = ctx
+			return handler(stream)
+		}
+	}
+	s.methods[name] = m
+}
+
 // RegisterQuick replaces a registered method, named as "/package.Service/Method".
-func (s *Server) RegisterQuick(name string, q Quick) { s.methods[name] = method{quick: q} }
+func (s *Server) RegisterQuick(name string, q Quick) { s.register(name, method{quick: q}) }
 
 // RegisterUnary does the same with a handler that may wait.
-func (s *Server) RegisterUnary(name string, h Handler) { s.methods[name] = method{handler: h} }
+func (s *Server) RegisterUnary(name string, h Handler) { s.register(name, method{handler: h}) }
 
 // RegisterStream does the same for a streaming method that carries bulk loads. Their requests are slowed
 // by flow control and do not count towards Config.Memory, so h must limit how many calls it serves at once,
 // before it reads. The same goes for Config.Handler at that path.
 func (s *Server) RegisterStream(name string, h Handler) {
-	s.methods[name] = method{handler: h, streams: streams{requests: true, responses: true, bulk: true}}
+	s.register(name, method{handler: h, streams: streams{requests: true, responses: true, bulk: true}})
 }
 
 // RegisterFeed does the same for a method that answers one request with a stream. That request is held
 // to the same limits as any other.
 func (s *Server) RegisterFeed(name string, h Handler) {
-	s.methods[name] = method{handler: h, streams: streams{responses: true}}
+	s.register(name, method{handler: h, streams: streams{responses: true}})
 }
 
 // GetServiceInfo names the services, for gRPC reflection.

@@ -26,6 +26,7 @@ var (
 type Stream struct {
 	call   *Call
 	ctx    context.Context
+	served context.Context // This is the handler's, which may end sooner.
 	cancel context.CancelFunc
 
 	authorization string
@@ -39,6 +40,7 @@ type Stream struct {
 func newStream(call *Call, authorization string) *Stream {
 	s := &Stream{call: call, authorization: authorization}
 	s.ctx, s.cancel = context.WithCancel(context.WithValue(call.ctx, streamKey{}, s))
+	s.served = s.ctx
 	s.arrived.L, s.sent.L = &call.conn.mu, &call.conn.mu
 	return s
 }
@@ -114,7 +116,7 @@ func CutOff(ctx context.Context, outcome error) {
 }
 
 // Context ends with the call.
-func (s *Stream) Context() context.Context { return s.ctx }
+func (s *Stream) Context() context.Context { return s.served }
 
 // Authorization is the request's header of that name.
 func (s *Stream) Authorization() string { return s.authorization }
@@ -132,7 +134,7 @@ func (s *Stream) Receive(gather int, take func(message []byte) error) error {
 	}
 	defer freeBuffer(messages)
 	for b := messages.Bytes(); len(b) > 0 && err == nil; {
-		message, _ := s.call.conn.server.firstMessage(b) // next has checked it.
+		message, _ := s.call.firstMessage(b) // next has checked it.
 		b = b[len(message):]
 		if message, err = s.call.unpack(message); err == nil {
 			err = s.call.take(len(message))
@@ -147,7 +149,7 @@ func (s *Stream) Receive(gather int, take func(message []byte) error) error {
 // next copies whole messages out, so that they can be decoded without the lock. It holds no buffer while it waits.
 func (s *Stream) next(gather int) (messages *bytes.Buffer, _ error) {
 	err := s.read(func(b []byte) (int, error) {
-		n, err := s.call.conn.server.wholeMessages(b, gather)
+		n, err := s.call.wholeMessages(b, gather)
 		if n > 0 {
 			messages = newBuffer()
 			messages.Write(b[:n])
@@ -187,9 +189,9 @@ func (s *Stream) read(take func(unread []byte) (int, error)) error {
 }
 
 // wholeMessages returns the length of the first message, and of any more that end within gather.
-func (s *Server) wholeMessages(b []byte, gather int) (n int, err error) {
+func (c *Call) wholeMessages(b []byte, gather int) (n int, err error) {
 	for {
-		message, err := s.firstMessage(b[n:])
+		message, err := c.firstMessage(b[n:])
 		end := n + len(message)
 		if message == nil || n > 0 && end > gather {
 			return n, err

@@ -3,9 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
-	"strings"
 
-	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -16,6 +14,7 @@ import (
 type caller struct {
 	plan.Token
 	party    *party
+	right    right
 	refusals intake.SparseLog
 }
 
@@ -28,26 +27,6 @@ func (c *caller) calls(ctx context.Context) context.Context {
 
 // callerOf returns who makes a call that the guard has let in.
 func callerOf(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }
-
-// mayCall takes the path of a call's URL, and the role that roleFor gives it.
-func (c *caller) mayCall(path string, need plan.Role) bool {
-	return c.Role.Allows(need) && (c.Tenant == unit.DefaultTenant || isForTenants(path))
-}
-
-// isForTenants lists what a listed tenant may call. The rest, such as the status and the metrics, shows everybody's use of the network.
-func isForTenants(path string) bool {
-	switch service := serviceOf(path); service {
-	case v1.AdmissionService_ServiceDesc.ServiceName, v1.DirectoryService_ServiceDesc.ServiceName:
-		return true
-	default:
-		return strings.HasPrefix(service, "grpc.health.") || strings.HasPrefix(service, "grpc.reflection.")
-	}
-}
-
-func serviceOf(path string) string {
-	service, _, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
-	return service
-}
 
 // nameTenant puts into a request the tenant that its message names. Without a name it is open to all, until it is confined.
 func nameTenant(r *call.Request, name string, given bool) {

@@ -7,18 +7,18 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
 	"headroom/api"
-	v1 "headroom/api/headroomv1"
 	"headroom/api/reason"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/host/pki"
+	"headroom/internal/serve/access"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/message"
 	"headroom/internal/serve/operator"
@@ -40,28 +40,6 @@ func unsureOfToken(problem string) error {
 	return reason.Unavailable.New("the edge cannot yet tell who may call it, and reports: " + problem)
 }
 
-// roleFor returns the role that a call needs, by the path of its URL. A method that is added to
-// AdmissionService needs the role reserve, and one added to AdminService the role admin, unless it is listed here.
-func roleFor(path string) plan.Role {
-	switch path {
-	case healthCheck, healthpb.Health_Watch_FullMethodName, healthpb.Health_List_FullMethodName:
-		return plan.RoleNone
-	case v1.AdmissionService_Get_FullMethodName, v1.AdmissionService_List_FullMethodName,
-		v1.AdmissionService_ListEvents_FullMethodName, v1.AdmissionService_WatchEvents_FullMethodName, v1.AdmissionService_ListRejections_FullMethodName:
-		return plan.RoleRead
-	case v1.AdminService_SetLinkState_FullMethodName, v1.AdminService_GetBasis_FullMethodName, v1.AdminService_GetPlan_FullMethodName,
-		v1.AdminService_GetUse_FullMethodName, v1.AdminService_GetOutages_FullMethodName, v1.AdminService_ChangeOutages_FullMethodName:
-		return plan.RoleOperate
-	}
-	switch serviceOf(path) {
-	case v1.AdmissionService_ServiceDesc.ServiceName:
-		return plan.RoleReserve
-	case v1.AdminService_ServiceDesc.ServiceName:
-		return plan.RoleAdmin
-	}
-	return plan.RoleRead
-}
-
 // guard decides who may call. It acts on headers, before any body is read.
 type guard struct {
 	plan                      func() *plan.Plan
@@ -74,7 +52,8 @@ type guard struct {
 	parties                   *parties
 
 	keyring  atomic.Pointer[keyring]
-	stranger caller // It stands for every caller without a valid token, and has no role.
+	renewing sync.Mutex // It is held to make the next keyring.
+	stranger caller     // It stands for every caller without a valid token, and has no role.
 	// On loopback these two take its place, and may reserve for the default tenant. See tokenless.
 	own, local *caller
 	rescuer    caller // It has the token of a rescue, which is in no plan.
@@ -93,23 +72,47 @@ func newGuard(c *Config, parties *parties) *guard {
 	g.addressee.backend, g.stranger.party = c.Backend, parties.strangers
 	if c.TLS == nil {
 		implied := plan.Token{Role: plan.RoleReserve}
-		g.own = &caller{Token: implied, party: parties.of(implied), refusals: intake.SparseLog{Log: c.Log}}
-		g.local = &caller{Token: implied, party: g.own.party, refusals: intake.SparseLog{Log: c.Log}}
+		g.own = &caller{Token: implied, party: parties.of(implied), right: newRight(), refusals: intake.SparseLog{Log: c.Log}}
+		g.local = &caller{Token: implied, party: g.own.party, right: newRight(), refusals: intake.SparseLog{Log: c.Log}}
 	}
 	g.rescuer.Token, g.rescuer.party = plan.Token{Name: "rescue", Role: plan.RoleAdmin}, parties.operators
 	g.stranger.refusals.Log, g.rescuer.refusals.Log = c.Log, c.Log
+	g.stranger.right, g.rescuer.right = newRight(), newRight()
 	g.keyring.Store(new(keyring))
 	return g
 }
 
 func (g *guard) currentKeyring() *keyring {
-	k := g.keyring.Load()
-	if p := g.plan(); k.plan != p {
-		k = &keyring{p, map[pki.Digest]*caller{}}
-		for _, t := range p.Keyring(string(g.adminDigest), string(g.clientDigest)) {
-			k.callers[pki.Digest(t.Digest)] = &caller{Token: t, party: g.parties.of(t), refusals: intake.SparseLog{Log: g.log}}
+	if k := g.keyring.Load(); k.plan == g.plan() {
+		return k
+	}
+	g.renewing.Lock()
+	defer g.renewing.Unlock()
+	if was, p := g.keyring.Load(), g.plan(); was.plan != p {
+		g.keyring.Store(g.keyringAfter(was, p))
+	}
+	return g.keyring.Load()
+}
+
+// keyringAfter hands on the rights of the tokens that a new plan leaves as they were, and ends the others.
+func (g *guard) keyringAfter(was *keyring, p *plan.Plan) *keyring {
+	k := &keyring{p, map[pki.Digest]*caller{}}
+	for _, t := range p.Keyring(string(g.adminDigest), string(g.clientDigest)) {
+		who := &caller{Token: t, party: g.parties.of(t), refusals: intake.SparseLog{Log: g.log}}
+		if before := was.callers[pki.Digest(t.Digest)]; before != nil && before.Role == t.Role && before.Tenant == t.Tenant {
+			who.right = before.right
+		} else {
+			who.right = newRight()
 		}
-		g.keyring.Store(k)
+		k.callers[pki.Digest(t.Digest)] = who
+	}
+	for digest, before := range was.callers {
+		if now := k.callers[digest]; now == nil || now.right.Context != before.right.Context {
+			before.right.revoke(errWrongToken)
+		}
+	}
+	if g.local != nil && p.EverHadTenants() {
+		g.local.right.revoke(errNoToken)
 	}
 	return k
 }
@@ -183,9 +186,10 @@ func (g *guard) admitGRPC(ctx context.Context, path string, header func(name str
 // recognize returns the caller if check is sure to pass a call, and otherwise nil. Either way, from now
 // on the call's connection counts against the party of any valid token that it has shown.
 func (g *guard) recognize(ctx context.Context, path, authorization string) *caller {
-	need := roleFor(path)
+	rule, _ := access.Of(path)
+	need := rule.Role
 	who := g.callerWith(ctx, authorization, need)
-	sure := who.mayCall(path, need) && (authorization == "" || authorization == intake.AnotherAccount || g.hasToken(who) && g.planNews.known.Load())
+	sure := rule.Allows(&who.Token) && (authorization == "" || authorization == intake.AnotherAccount || g.hasToken(who) && g.planNews.known.Load())
 	if g.hasToken(who) || sure && need != plan.RoleNone {
 		intake.FromContext(ctx).Join(who.party.Party)
 	}
@@ -200,7 +204,8 @@ func (g *guard) check(ctx context.Context, path, authorization string) (*caller,
 	if who := g.recognize(ctx, path, authorization); who != nil {
 		return who, nil
 	}
-	token, need := intake.BearerToken(authorization), roleFor(path)
+	rule, _ := access.Of(path)
+	token, need := intake.BearerToken(authorization), rule.Role
 	var news planState
 	if token != "" {
 		news = g.planNews.look()
@@ -211,7 +216,7 @@ func (g *guard) check(ctx context.Context, path, authorization string) (*caller,
 	// Even where no token is needed, one that may be a tenant's must not act for the default tenant.
 	mayBeTenants := who == g.local && isForCallers(path) && mayBeNew
 	var err error
-	switch allowed := who.mayCall(path, need) && !mayBeTenants; {
+	switch allowed := rule.Allows(&who.Token) && !mayBeTenants; {
 	case allowed && (believed || who == &g.rescuer || g.isOpen(need)):
 		return who, nil
 	case allowed && news.yieldsInTime(path):
@@ -248,8 +253,9 @@ func (g *guard) recheck(ctx context.Context, path, authorization string) error {
 
 // protect is admit for the route at a path.
 func (g *guard) protect(path string, next http.Handler) http.Handler {
+	need := access.Declared(path).Role
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("Authorization") != "" && !g.isOpen(roleFor(path)) {
+		if r.Header.Get("Authorization") != "" && !g.isOpen(need) {
 			g.planNews.await(r.Context(), path)
 		}
 		ctx, err := g.admit(r.Context(), path, r.Header.Get)

@@ -9,18 +9,17 @@ import (
 	"time"
 
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/api/reason"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/view"
+	"headroom/internal/serve/access"
 	"headroom/internal/serve/operator"
 )
 
 const (
 	healthCheck = healthpb.Health_Check_FullMethodName
-	healthPage  = "/healthz"
 
 	// Health/Watch needs no token, so what it can cost is bounded: its watchers share one look in each healthPoll.
 	healthPoll        = time.Second
@@ -44,7 +43,7 @@ type health struct {
 }
 
 func isProbe(r *http.Request) bool {
-	return r.URL.Path == healthPage || r.URL.Path == "/" && r.Method == http.MethodOptions
+	return r.URL.Path == access.Health || r.URL.Path == "/" && r.Method == http.MethodOptions
 }
 
 // problem is empty if there is none.
@@ -107,16 +106,12 @@ func (h *health) Watch(r *healthpb.HealthCheckRequest, stream healthpb.Health_Wa
 	watchers := &h.watchers
 	if !h.guard.hasToken(callerOf(stream.Context())) {
 		watchers = &h.strangers
-	} else {
-		_, ended := h.guard.untilRevoked(stream.Context())
-		defer ended()
 	}
 	defer watchers.Add(-1)
 	if watchers.Add(1) > maxHealthWatchers {
 		return reason.Overloaded.Errorf("the edge has %d watchers of its health, which is the limit", maxHealthWatchers)
 	}
 	known, last := isKnownService(r.Service), healthpb.HealthCheckResponse_UNKNOWN
-	r.Reset() // A stranger's request may be large.
 	for {
 		stopping, now := h.stopping.Err() != nil, healthpb.HealthCheckResponse_SERVICE_UNKNOWN
 		_, leadChanged := h.guard.half.lead.get()
@@ -137,7 +132,7 @@ func (h *health) Watch(r *healthpb.HealthCheckRequest, stream healthpb.Health_Wa
 		case <-leadChanged:
 		case <-h.stopping.Done():
 		case <-stream.Context().Done():
-			return status.FromContextError(stream.Context().Err()).Err()
+			return cutShort(stream.Context())
 		}
 	}
 }

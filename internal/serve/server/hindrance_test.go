@@ -19,7 +19,7 @@ func TestAnEdgeThatAdmitsNothingIsHealthyOnlyIfCallersMustStillReachIt(t *testin
 	} {
 		f := start(t, Config{})
 		f.node.locked(func() { c.hinder(&f.node.edge) })
-		if status, body := f.do(http.MethodGet, healthPage, ""); status != c.status {
+		if status, body := f.do(http.MethodGet, "/healthz", ""); status != c.status {
 			t.Errorf("%s: the page says %d, %s", name, status, body)
 		}
 	}

@@ -108,19 +108,24 @@ func (h *half) register(s *rpc.Server, r routes) {
 		if err := stream.ReceiveOnly(m); err != nil {
 			return err
 		}
-		answer, _ := h.getLead(stream.Context(), m)
+		answer, err := h.getLead(stream.Context(), m)
+		if err != nil {
+			return err
+		}
 		return stream.SendMsg(answer)
 	})
-	r.post(name, unary(name, h.getLead, maxProbeBytes, options))
+	serveUnary(r, name, h.getLead, options)
 }
 
 func (h *half) getLead(ctx context.Context, m *v1.GetLeadRequest) (*v1.GetLeadResponse, error) {
 	self := h.backend.Self()
 	claim, changed := h.lead.get()
 	if m.Known != nil && unit.RunNumber(*m.Known) == claim.Run {
-		m.Reset() // It may be large.
 		h.hold(ctx, changed)
 		claim, _ = h.lead.get()
+	}
+	if ctx.Err() != nil {
+		return nil, cutShort(ctx)
 	}
 	p := h.backend.Plan()
 	answer := &v1.GetLeadResponse{Lead: uint64(claim.Run), HandedOver: claim.HandedOver, Cluster: p.Cluster, Node: directory.Address(p, self)}

@@ -4,16 +4,12 @@ import (
 	"runtime/debug"
 	"syscall"
 	"time"
-
-	"headroom/internal/core/wire"
 )
 
 // These limits bound what clients can tie up.
 const (
 	maxCallsPerConn = 4096
 	maxHeaderBytes  = 16 << 10
-	maxAdminBytes   = wire.MaxBytes
-	maxProbeBytes   = 1 << 10 // This bounds the requests that are not counted towards maxHeldBytes.
 	greetingTimeout = 10 * time.Second
 	patience        = 30 * time.Second // A request has this long to arrive, and a response to be read.
 	idleTimeout     = 2 * time.Minute

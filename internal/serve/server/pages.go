@@ -114,7 +114,7 @@ func (c encodedCodec) Unmarshal(b []byte, m any) error {
 		*raw = slices.Clone(b) // Connect uses its buffer again.
 		return nil
 	case c.isBinary():
-		return proto.Unmarshal(b, m.(proto.Message))
+		return message.Binary{}.Unmarshal(b, m)
 	}
 	return message.JSON("").Unmarshal(b, m)
 }

@@ -93,7 +93,7 @@ func TestATokenIsNotCalledWrongByAPlanThatMayBeOld(t *testing.T) {
 func TestAnEdgeWithAStewardAwayIsHealthy(t *testing.T) {
 	f := start(t, Config{})
 	f.node.locked(func() { f.node.edge.Ready, f.node.edge.AdmitsInPart = false, true })
-	if status, body := f.do(http.MethodGet, healthPage, ""); status != http.StatusOK || !strings.Contains(body, "ok") {
+	if status, body := f.do(http.MethodGet, "/healthz", ""); status != http.StatusOK || !strings.Contains(body, "ok") {
 		t.Errorf("the page says %d, %s", status, body)
 	}
 }

@@ -10,10 +10,7 @@ import (
 
 // reflector registers gRPC's reflection, and holds its streams to the rules of any other. They have places
 // of their own, since a tool keeps one open beside the stream that it was asked for.
-type reflector struct {
-	*rpc.Server
-	guard *guard
-}
+type reflector struct{ *rpc.Server }
 
 func (r reflector) RegisterService(desc *grpc.ServiceDesc, service any) {
 	limited := *desc
@@ -25,8 +22,6 @@ func (r reflector) RegisterService(desc *grpc.ServiceDesc, service any) {
 				return err
 			}
 			defer places.Add(-1)
-			_, ended := r.guard.untilRevoked(stream.Context())
-			defer ended()
 			return method.Handler(service, stream)
 		}
 	}

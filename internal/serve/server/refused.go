@@ -44,6 +44,9 @@ func (a *admission) listRefused(ctx context.Context, m *v1.ListRefusedRequest, h
 		after = 0
 	}
 	page := feed.Read(time.Now(), after, int(min(m.PageSize, call.MaxPageSize)))
+	if who := callerOf(ctx); !who.SeesAll() {
+		page.Refusals = slices.DeleteFunc(page.Refusals, func(r *refused.Refusal) bool { return r.Tenant != who.Tenant })
+	}
 	response := &v1.ListRefusedResponse{Feed: feed.Name, BeganAt: timestamppb.New(feed.Began), Missed: page.Missed, Next: page.Next, Latest: page.Latest}
 	encode := (*readers).binaryRefusals
 	if wantsJSON(header) {

@@ -2,27 +2,51 @@ package server
 
 import (
 	"context"
+	"errors"
 	"time"
 
-	"headroom/internal/host/pki"
+	"headroom/api/reason"
+	"headroom/internal/core/plan"
+	"headroom/internal/serve/access"
 	"headroom/internal/serve/rpc"
 )
 
-// The guard judges a call by its headers. The rest of its request may come much later, and a stream may last for ever.
+// The guard judges a call by its headers. The rest of its request may come much later, and its answer may be held for ever.
+// So each caller's right to call is a context, and every call that has a goroutine ends with it.
 
-// revocationPoll is how often a stream looks at its token, and how long it then has to end by itself.
+// revocationPoll is how often the guard looks for a new plan, and how long a stream then has to end by itself.
 const revocationPoll = 400 * time.Millisecond
+
+var errRevokedMidway = reason.Unavailable.New("the token was revoked while the call was under way, and the call may have taken effect")
+
+// right ends with the error that its caller gets from then on.
+type right struct {
+	context.Context
+	revoke context.CancelCauseFunc
+}
+
+func newRight() right {
+	ctx, revoke := context.WithCancelCause(context.Background())
+	return right{ctx, revoke}
+}
+
+// watchRevocations ends the rights that the plan has ended, even while nobody calls.
+func (g *guard) watchRevocations(ctx context.Context) {
+	for tick := time.Tick(revocationPoll); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+			g.currentKeyring()
+		}
+	}
+}
 
 // confirm refuses a call that has been let in, if its token has been revoked since, or it has come to need one.
 func (g *guard) confirm(ctx context.Context) error {
-	was := callerOf(ctx)
-	if was == g.local && g.plan().EverHadTenants() {
-		return errNoToken
-	} else if !g.hasToken(was) || was == &g.rescuer {
-		return nil
-	}
-	if now := g.currentKeyring().callers[pki.Digest(was.Digest)]; now == nil || now.Tenant != was.Tenant || now.Role != was.Role {
-		return errWrongToken
+	g.currentKeyring()
+	if right := callerOf(ctx).right; right.Err() != nil {
+		return context.Cause(right)
 	}
 	return nil
 }
@@ -38,27 +62,38 @@ func (g *guard) confirming(serve rpc.Quick) rpc.Quick {
 	}
 }
 
-// untilRevoked ends a stream's context with errWrongToken when its token is revoked. If the stream then still waits
-// for its client, it is cut off. The stream calls ended when it is over.
-func (g *guard) untilRevoked(stream context.Context) (_ context.Context, ended func()) {
-	ctx, cancel := context.WithCancelCause(stream)
-	open, end := context.WithCancel(stream)
-	go func() {
-		defer cancel(nil)
-		for tick := time.Tick(revocationPoll); ; {
-			select {
-			case <-open.Done():
-				return
-			case <-tick:
-			}
-			switch err := g.confirm(stream); {
-			case err == nil:
-			case ctx.Err() == nil:
-				cancel(err)
-			default:
-				rpc.CutOff(stream, err)
-			}
+// untilRevoked ends a call's context with its caller's right, and with the error that the call is to give as the cause.
+// A stream that then still waits for its client is cut off. The call must call ended when it is over.
+func (g *guard) untilRevoked(call context.Context, path string) (_ context.Context, ended func()) {
+	who, rule := callerOf(call), access.Declared(path)
+	if rule.Role == plan.RoleNone && !g.hasToken(who) {
+		return call, func() {}
+	}
+	ctx, cancel := context.WithCancelCause(call)
+	over := make(chan struct{})
+	stop := context.AfterFunc(who.right, func() {
+		err := context.Cause(who.right)
+		if rule.Shape == access.Unary && rule.Role != plan.RoleRead && rule.Role != plan.RoleNone {
+			err = errRevokedMidway
 		}
-	}()
-	return ctx, end
+		if cancel(err); rule.Shape == access.Unary {
+			return
+		}
+		select {
+		case <-over:
+		case <-time.After(revocationPoll):
+			rpc.CutOff(call, err)
+		}
+	})
+	return ctx, func() {
+		stop()
+		close(over)
+		cancel(nil)
+	}
+}
+
+// wasRevoked reports whether that is why a call's context has ended.
+func wasRevoked(ctx context.Context) bool {
+	cause := context.Cause(ctx)
+	return errors.Is(cause, errWrongToken) || errors.Is(cause, errNoToken) || errors.Is(cause, errRevokedMidway)
 }

@@ -1,16 +1,17 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"net/http"
+	"strings"
 
 	"connectrpc.com/connect"
 
-	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/api/reason"
+	"headroom/internal/core/plan"
+	"headroom/internal/serve/access"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/message"
 	"headroom/internal/serve/operator"
@@ -24,51 +25,83 @@ type routes struct {
 	shortcuts shortcuts
 }
 
-// post adds a route, for callers who have the role that roleFor gives its path.
+// post adds the route of a method, for the callers that its rule allows.
 func (r routes) post(path string, h http.Handler) {
 	r.mux.Handle("POST "+path, r.guard.protect(path, h))
 }
 
-func (r routes) health(h *health) {
-	r.mux.Handle("GET "+healthPage, h)
-	r.mux.Handle("OPTIONS "+healthPage, h) // HAProxy's default method, and with no path its default request.
-	r.mux.Handle("OPTIONS /{$}", h)
-	r.post(healthCheck, unary(healthCheck, h.Check, maxProbeBytes, options))
+// page does the same for what is not a method. One that needs no token is shown whatever the headers say.
+func (r routes) page(method, path string, h http.Handler) {
+	if access.Declared(path).Role != plan.RoleNone {
+		h = r.guard.protect(path, h)
+	}
+	if strings.HasSuffix(path, "/") {
+		path += "{$}"
+	}
+	r.mux.Handle(method+" "+path, h)
 }
 
-// forClients adds a method of AdmissionService or StatusService.
-func forClients[Q, A any](routes routes, name string, method func(context.Context, *Q) (*A, error), codecs connect.HandlerOption) {
-	handler := unary(name, working(func(ctx context.Context, request *Q) (*A, error) {
-		if err := cmp.Or(routes.guard.confirm(ctx), countUnpacked(ctx, request)); err != nil {
+func (r routes) health(h *health) {
+	r.page(http.MethodGet, access.Health, h)
+	r.page(http.MethodOptions, access.Health, h) // HAProxy's default method, and with no path its default request.
+	r.page(http.MethodOptions, "/", h)
+	serveUnary(r, healthCheck, h.Check, options)
+}
+
+// serveUnary adds a method, and holds its calls to its rule. A request counts toward its party's memory,
+// unless it is too small to matter, or is an admin's and may be larger than any share.
+func serveUnary[Q, A any](routes routes, name string, method func(context.Context, *Q) (*A, error), codecs connect.HandlerOption) {
+	rule := access.Declared(name)
+	handler := unary(name, func(ctx context.Context, request *Q) (*A, error) {
+		ctx, ended := routes.guard.untilRevoked(ctx, name)
+		defer ended()
+		if err := routes.guard.confirm(ctx); err != nil && rule.Role != plan.RoleNone {
+			return nil, err
+		}
+		if err := countUnpacked(ctx, request); err != nil {
 			return nil, err
 		}
 		return method(ctx, request)
-	}), api.MaxMessageBytes, codecs)
-	routes.post(name, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		awaitTurn(r.Context(), name)
+	}, rule.MaxBytes, codecs)
+	if rule.MaxBytes > access.Small && rule.MaxBytes < access.Whole {
+		handler = counted(name, rule.MaxBytes, handler)
+	}
+	routes.post(name, handler)
+}
+
+func counted(name string, maxBytes int, next http.Handler) http.Handler {
+	takesTurns := !strings.HasPrefix(name, adminPrefix)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if takesTurns {
+			awaitTurn(r.Context(), name)
+		}
 		body := &countedBody{ReadCloser: r.Body, held: intake.Holding{Memory: func() *intake.Memory { return &callerOf(r.Context()).party.Memory }}}
 		defer body.held.Clear()
-		if r.Body = body; r.ContentLength <= api.MaxMessageBytes {
+		if r.Body = body; r.ContentLength <= int64(maxBytes) {
 			body.count(int(r.ContentLength))
 		}
-		handler.ServeHTTP(w, body.followUnpacking(r))
-	}))
+		next.ServeHTTP(w, body.followUnpacking(r))
+	})
 }
 
-// forAdmin adds a method of AdminService. Its bodies are not counted, since a plan can be larger than any
-// client's share, and only an operator can send one.
+var adminPrefix = "/" + v1.AdminService_ServiceDesc.ServiceName + "/"
+
+// forClients adds a method that is not an operator's.
+func forClients[Q, A any](routes routes, name string, method func(context.Context, *Q) (*A, error), codecs connect.HandlerOption) {
+	serveUnary(routes, name, working(method), codecs)
+}
+
+// forAdmin adds a method of AdminService.
 func forAdmin[Q, A any](routes routes, o *operator.Service, name string, method func(context.Context, *Q) (*A, error)) {
 	method = operator.Front(o, name, method)
-	handler := unary(name, working(func(ctx context.Context, request *Q) (*A, error) {
+	serveUnary(routes, name, working(func(ctx context.Context, request *Q) (*A, error) {
 		info, _ := connect.CallInfoForHandlerContext(ctx)
-		if err := routes.guard.recheck(ctx, name, info.RequestHeader().Get("Authorization")); err != nil { // It also knows a rescue's token.
+		authorization := info.RequestHeader().Get("Authorization")
+		if err := routes.guard.recheck(ctx, name, authorization); err != nil { // It also knows a rescue's token.
 			return nil, err
 		}
-		return method(ctx, request)
-	}), maxAdminBytes, options)
-	routes.post(name, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		handler.ServeHTTP(w, r.WithContext(operator.WithToken(r.Context(), intake.BearerToken(r.Header.Get("Authorization")))))
-	}))
+		return method(operator.WithToken(ctx, intake.BearerToken(authorization)), request)
+	}), options)
 }
 
 // inStints holds back the goroutines of a party that has had its stint. One read of HTTP/2 can start hundreds.
@@ -87,6 +120,7 @@ func awaitTurn(ctx context.Context, method string) {
 }
 
 var options = connect.WithHandlerOptions(
+	connect.WithCodec(message.Binary{}),
 	connect.WithCodec(message.JSON("json")),
 	connect.WithCodec(message.JSON("json; charset=utf-8")),
 	connect.WithCompressMinBytes(math.MaxInt), // Compressing responses would take the one core from admissions.
@@ -153,11 +187,14 @@ func (s connectStream) send(batches []*batch) error {
 }
 
 func connectBatchStream(a *admission) http.Handler {
-	handler := connect.NewBidiStreamHandler(v1.AdmissionService_BatchStream_FullMethodName,
+	const name = v1.AdmissionService_BatchStream_FullMethodName
+	handler := connect.NewBidiStreamHandler(name,
 		func(ctx context.Context, s *connect.BidiStream[rpc.Encoded, rpc.Encoded]) error {
+			ctx, ended := a.guard.untilRevoked(ctx, name)
+			defer ended()
 			return message.ConnectError(a.serveStream(connectStream{s, ctx}))
 		},
-		encodedOptions, rpc.ReadLimit(api.MaxMessageBytes),
+		encodedOptions, rpc.ReadLimit(access.Declared(name).MaxBytes),
 	)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.ProtoMajor < 2 {
@@ -169,11 +206,14 @@ func connectBatchStream(a *admission) http.Handler {
 }
 
 func connectWatch(a *admission) http.Handler {
-	return streaming(connect.NewServerStreamHandler(v1.AdmissionService_WatchEvents_FullMethodName,
+	const name = v1.AdmissionService_WatchEvents_FullMethodName
+	return streaming(connect.NewServerStreamHandler(name,
 		func(ctx context.Context, r *connect.Request[v1.ListEventsRequest], s *connect.ServerStream[rpc.Encoded]) error {
+			ctx, ended := a.guard.untilRevoked(ctx, name)
+			defer ended()
 			return message.ConnectError(a.watchEvents(ctx, r.Header(), r.Msg, s.Send))
 		},
-		encodedOptions, rpc.ReadLimit(maxProbeBytes),
+		encodedOptions, rpc.ReadLimit(access.Declared(name).MaxBytes),
 	), "ListEvents")
 }
 

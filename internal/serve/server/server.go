@@ -17,9 +17,9 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	"headroom/api"
-	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/unit"
 	"headroom/internal/host/pki"
+	"headroom/internal/serve/access"
 	"headroom/internal/serve/http1"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/message"
@@ -57,6 +57,7 @@ type Config struct {
 type Server struct {
 	config     Config
 	limits     limits
+	guard      *guard
 	operator   *operator.Service
 	background *background
 	parties    *parties
@@ -81,7 +82,7 @@ func New(c Config) (*Server, error) {
 	}
 	parties := newParties(&c, limits, background)
 	guard, pause := newGuard(&c, parties), parties.operators.readers.pause
-	s := &Server{config: c, limits: limits, background: background, parties: parties, operator: operator.NewService(c.Backend, guard.operatorToken)}
+	s := &Server{config: c, limits: limits, guard: guard, background: background, parties: parties, operator: operator.NewService(c.Backend, guard.operatorToken)}
 	s.operator.Log, s.operator.Pause, s.operator.Identity = c.Log, pause, c.Identity
 	s.operator.KeepExportsIn(c.ExportsFile)
 	s.stopping, s.stop = context.WithCancel(context.Background())
@@ -101,7 +102,9 @@ func New(c Config) (*Server, error) {
 		Guard:           guard.admitGRPC,
 		Handler:         web,
 		Shortcut:        routes.shortcuts.offerHTTP2,
+		During:          guard.untilRevoked,
 		MaxMessageBytes: api.MaxMessageBytes,
+		MaxBytesOf:      func(method string) int { return access.Declared(method).MaxBytes },
 		MaxHeaderBytes:  maxHeaderBytes,
 		MaxCalls:        maxCallsPerConn,
 		Patience:        patience,
@@ -111,7 +114,7 @@ func New(c Config) (*Server, error) {
 	s.http1 = http1.NewServer(http1.Config{
 		Handler:        web,
 		Shortcut:       routes.shortcuts.serveHTTP1,
-		Streams:        func(path string) bool { return path == v1.AdmissionService_WatchEvents_FullMethodName },
+		Streams:        func(path string) bool { rule, _ := access.Of(path); return rule.Shape == access.Feed },
 		Connect:        port.Connect,
 		MaxHeaderBytes: maxHeaderBytes,
 		IdleTimeout:    idleTimeout,
@@ -121,15 +124,17 @@ func New(c Config) (*Server, error) {
 	})
 
 	healthpb.RegisterHealthServer(s.http2, health)
-	reflection.Register(reflector{s.http2, guard})
+	reflection.Register(reflector{s.http2})
 	admission.register(s.http2, routes)
 	routes.operator(s.http2, s.operator)
 	routes.directory(s.http2, c.Backend, s.operator, parties.operators.readers)
 	guard.half.register(s.http2, routes)
 	routes.health(health)
-	routes.mux.Handle("GET /metrics", guard.protect("/metrics", registry.Handler()))
-	routes.mux.Handle("GET /targets", guard.protect("/targets", &targets{plan: c.Backend.Plan, pause: pause}))
-	page.Register(routes.mux)
+	routes.page(http.MethodGet, access.Metrics, registry.Handler())
+	routes.page(http.MethodGet, access.Targets, &targets{plan: c.Backend.Plan, pause: pause})
+	for _, path := range page.Paths() {
+		routes.page(http.MethodGet, path, page.Handler())
+	}
 	return s, nil
 }
 
@@ -140,6 +145,7 @@ func (s *Server) Serve(l net.Listener) error {
 	defer watching.Wait()
 	serving, cancel := context.WithCancel(s.stopping)
 	defer cancel()
+	watching.Go(func() { s.guard.watchRevocations(serving) })
 	watching.Go(func() { s.operator.WatchHandOver(serving) })
 	watching.Go(func() { s.operator.WatchOutages(serving) })
 	watching.Go(func() { s.operator.WatchDeclarations(serving) })

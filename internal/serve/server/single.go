@@ -81,8 +81,11 @@ func (a *admission) await(ctx context.Context, s *single) (*call.Answer, error) 
 	return answer, answerError(answer)
 }
 
-// cutShort is the error of a call whose context has ended. A caller that still listens did not cancel it: a stop of the server did.
+// cutShort is the error of a call whose context has ended. A caller that still listens did not cancel it: a revocation or a stop of the server did.
 func cutShort(ctx context.Context) error {
+	if wasRevoked(ctx) {
+		return context.Cause(ctx)
+	}
 	if errors.Is(ctx.Err(), context.Canceled) {
 		return reason.Unavailable.New("the call was cut short before the edge had answered, and may have taken effect")
 	}

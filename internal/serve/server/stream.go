@@ -36,18 +36,16 @@ func takeStream(places *intake.Share) error {
 	return nil
 }
 
-// openStream counts a stream, and keeps its connection's place, until end is called. Its context is that of untilRevoked.
-func (a *admission) openStream(ctx context.Context) (_ context.Context, end func(), _ error) {
+// openStream counts a stream, and keeps its connection's place, until end is called.
+func openStream(ctx context.Context) (end func(), _ error) {
 	streams := callerOf(ctx).party.streams
 	if err := takeStream(streams); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	rpc.Place(ctx)
 	conn := intake.FromContext(ctx)
 	conn.BeginWork()
-	ctx, ended := a.guard.untilRevoked(ctx)
-	return ctx, func() {
-		ended()
+	return func() {
 		conn.EndWork()
 		streams.Add(-1)
 	}, nil
@@ -112,14 +110,13 @@ type streamPlace struct {
 func weight(operations int) int64 { return int64(operations + callLoad) }
 
 func (a *admission) serveStream(stream batchStream) error {
-	allowed, end, err := a.openStream(stream.Context())
+	end, err := openStream(stream.Context())
 	if err != nil {
 		return err
 	}
 	defer end()
 	p := &pipeline{service: a, id: call.StreamID(a.streamsEver.Add(1)), stream: stream, work: make(chan struct{}, 1), room: make(chan struct{}, 1)}
 	p.load, p.done = callerOf(stream.Context()).party.streamLoad, p.answered
-	defer context.AfterFunc(allowed, func() { p.end(context.Cause(allowed)) })()
 	go p.read() // It ends with the stream's context at the latest, which ends when this returns.
 	go func() {
 		if deposed := a.guard.half.awaitDeposed(stream.Context()); deposed {
@@ -284,10 +281,10 @@ func (p *pipeline) answered(b *batch) {
 func (p *pipeline) write() error {
 	defer context.AfterFunc(p.service.stopping, func() { p.end(errStopping) })()
 	ctx := p.stream.Context()
-	defer context.AfterFunc(ctx, func() { signal(p.work) })()
+	defer context.AfterFunc(ctx, func() { p.end(cutShort(ctx)) })()
 	var sending []*batch
 	for {
-		if <-p.work; ctx.Err() != nil {
+		if <-p.work; ctx.Err() != nil && !wasRevoked(ctx) { // What was read before a revocation is still answered.
 			return cutShort(ctx)
 		}
 		p.mu.Lock()

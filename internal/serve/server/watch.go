@@ -26,7 +26,7 @@ const (
 // The edge keeps nothing for a watcher, who is only a cursor. One that reads slowly blocks here in send, and
 // gets out_of_range once it has fallen behind the oldest event that is kept.
 func (a *admission) watchEvents(ctx context.Context, header http.Header, m *v1.ListEventsRequest, send func(*rpc.Encoded) error) error {
-	ctx, end, err := a.openStream(ctx)
+	end, err := openStream(ctx)
 	if err != nil {
 		return err
 	}
@@ -53,7 +53,7 @@ func (a *admission) watchEvents(ctx context.Context, header http.Header, m *v1.L
 			err, sent = sendPage(ctx, p.response, header, send), time.Now()
 		}
 		switch cause := context.Cause(ctx); {
-		case errors.Is(cause, errStopping), errors.Is(cause, errWrongToken):
+		case errors.Is(cause, errStopping), wasRevoked(ctx):
 			return cause
 		case err != nil:
 			return err
