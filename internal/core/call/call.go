@@ -63,7 +63,7 @@ type Request struct {
 	Limit  int
 
 	Tenant unit.Tenant // The id, the group and the owner are this tenant's.
-	Caller string      // It names the token that gives a Hint.
+	Caller string      // It names the caller's token, if there is one.
 	Parts  []Request   // All of these take effect, in order, or none does.
 
 	Class      string // An empty class is the least important one.
@@ -98,6 +98,7 @@ type Request struct {
 	// Follows says that an earlier request of the same batch or stream may have this id and a Wait. If that one is
 	// still waiting, this one is decided after it.
 	Follows bool
+	Revoked bool // The edge sets this in a request whose Caller has been revoked while it waited.
 	Stream  StreamID
 }
 

@@ -4,7 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/config/placement"
 	"headroom/internal/core/call"
+	"headroom/internal/core/node"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 )
 
 // A caller that times out sends its next call while the first still waits.
@@ -56,4 +61,27 @@ func TestAReleaseDoesNotOvertakeItsOwnStream(t *testing.T) {
 	}
 	c.Run(2 * time.Second)
 	c.uses(0, 0, 0, 0)
+}
+
+func TestARevocationEndsItsOwnTokensWaits(t *testing.T) {
+	c := newCluster(t, network{})
+	by := func(token string) func(*call.Request) {
+		return func(r *call.Request) { r.Caller, r.Wait = token, call.MaxWait }
+	}
+	next, err := placement.RevokeToken(c.node(0).Plan(), plan.FoundingClientToken)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { _, asks := m.(*wire.Report); return asks && from == 0 }
+	answers := c.send(0, c.reserve("bare", 300*mbps, by(plan.FoundingClientToken)), patiently(atomically(c.reserve("bare", 300*mbps, by(plan.FoundingClientToken)))),
+		c.reserve("bare", 300*mbps, by(plan.FoundingAdminToken)))
+	c.onLeader("the plan is ordered", func(n *node.Node) error { return n.ProposePlan(next) })
+	c.within(time.Second, "the edge hears of it", func() bool { return c.node(0).Plan().Version == next.Version })
+	c.Run(50 * tick)
+	c.Net.Blocked = func(unit.NodeID, unit.NodeID, wire.Message) bool { return false }
+	c.Run(2 * time.Second)
+	if answers[0].Outcome != call.Denied || answers[1].Outcome != call.Denied || answers[2].Outcome != call.OK {
+		t.Errorf("the outcomes are %d, %d and %d", answers[0].Outcome, answers[1].Outcome, answers[2].Outcome)
+	}
+	c.uses(0, 0, 300*mbps, 0)
 }

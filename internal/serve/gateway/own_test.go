@@ -39,7 +39,10 @@ func (f *fixture) visit(method, path, token, body string) (int, string) {
 	if token != "" {
 		r.Header.Set("Authorization", "Bearer "+token)
 	}
-	response := must(f.clients[false].Do(r))
+	response, err := f.clients[false].Do(r)
+	if err != nil {
+		f.t.Fatal(err)
+	}
 	defer response.Body.Close()
 	return response.StatusCode, string(must(io.ReadAll(response.Body)))
 }

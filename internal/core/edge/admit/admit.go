@@ -93,7 +93,7 @@ type Desk struct {
 // Open returns a desk, which can be used once the job has charged a replayed log's reservations to the shares of the plan that the accounts have adopted.
 func Open(c Config, self unit.NodeID, p *plan.Plan, rec *store.Store, q *quota.Accounts) (*Desk, work.Job) {
 	d := &Desk{Config: c, replayedTo: rec.Watermark}
-	d.waits = waits{clock: c.Clock, pacer: c.Pacer, decide: d.decide, conclude: d.conclude, overtaken: d.overtaken, patience: d.patience, shared: func() bool { return d.Router.Plan.HasTenants() }}
+	d.waits = waits{clock: c.Clock, pacer: c.Pacer, decide: d.decide, conclude: d.conclude, overtaken: d.overtaken, patience: d.patience, plan: func() *plan.Plan { return d.Router.Plan }}
 	d.readers = events.Lobby{Archive: c.Archive, Conclude: d.conclude, Decide: func(r *call.Request) *call.Answer { return d.decide(r, false) }}
 	rt := routes.NewRouter(routes.Config{Self: self, Routes: &rec.Routes, Quota: q, Books: d, Clock: c.Clock, Pacer: c.Pacer})
 	rt.Rebind(p, rec.State.Plan)

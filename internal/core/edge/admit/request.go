@@ -190,6 +190,8 @@ func (d *Desk) screen(r *call.Request) *call.Answer {
 		return refusal
 	}
 	switch waiting := d.Log.Waiting(); {
+	case r.Revoked:
+		return &revoked
 	case takes(r.Op) && d.Disk.Stalled(), r.Op == call.Release && d.Disk.CompactionFirst():
 		return &commitlog.NotSaving
 	case d.Mode().Refusal != nil:

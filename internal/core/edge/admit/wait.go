@@ -10,6 +10,7 @@ import (
 	"headroom/internal/core/clock"
 	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/fair"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/work"
@@ -29,14 +30,15 @@ type waits struct {
 	pacer     *work.Pacer
 	decide    func(r *call.Request, patient bool) *call.Answer
 	conclude  func(call.Ticket, *call.Request, *call.Answer)
-	shared    func() bool // It reports whether the plan lists tenants.
+	plan      func() *plan.Plan
 	overtaken func(*call.Request) bool
 	patience  func(*call.Request) time.Duration
 
-	seats   fair.Seats
-	kept    []*keptRequest // in the order of arrival
-	byID    map[ownID]int  // how many of them name each id
-	lacking []quota.Need   // of the latest rejection
+	tokensOf *plan.Plan // The requests have been held to this plan's tokens.
+	seats    fair.Seats
+	kept     []*keptRequest // in the order of arrival
+	byID     map[ownID]int  // how many of them name each id
+	lacking  []quota.Need   // of the latest rejection
 }
 
 // ownID is one tenant's id.
@@ -74,7 +76,7 @@ func names(r *call.Request, id ownID) bool {
 func seatsFor(r *call.Request) int { return max(1, len(r.Parts)) }
 
 func (ws *waits) hasRoom(r *call.Request) bool {
-	return len(ws.kept) == 0 || ws.seats.Fit(r.Tenant, seatsFor(r), maxKept, ws.shared())
+	return len(ws.kept) == 0 || ws.seats.Fit(r.Tenant, seatsFor(r), maxKept, ws.plan().HasTenants())
 }
 
 // count adds a request to those that wait if one is 1, and takes it away if that is -1.
@@ -196,6 +198,7 @@ func (ws *waits) endAfter(r *call.Request, outcome call.Outcome) {
 }
 
 func (ws *waits) addKept(t call.Ticket, r *call.Request) *keptRequest {
+	ws.noteRevocations()
 	w := &keptRequest{ticket: t, request: r.Clone(), deadline: ws.clock.Mono().Add(ws.patience(r))}
 	ws.count(&w.request, 1)
 	ws.kept = append(ws.kept, w)
@@ -213,6 +216,8 @@ func (ws *waits) noteLack(w *keptRequest, a *call.Answer) {
 
 func (ws *waits) due(now unit.Mono, w *keptRequest) bool {
 	switch {
+	case w.request.Revoked:
+		return true
 	case w.behind != nil:
 		return w.behind.answered
 	case now >= w.retryAt:
@@ -235,6 +240,7 @@ func (ws *waits) due(now unit.Mono, w *keptRequest) bool {
 // repeatKept decides again the requests that are due, and returns when to look again.
 func (ws *waits) repeatKept(now unit.Mono) unit.Mono {
 	const prompt = 256 * work.Change // Callers wait for these, so many are decided even in a step without a slice.
+	ws.noteRevocations()
 	wake, turn := unit.Never, ws.pacer.LongTurn(prompt)
 	ws.pacer.Spend(work.Cost(len(ws.kept)) * work.Glance / 4)
 	ws.kept = slices.DeleteFunc(ws.kept, func(w *keptRequest) bool {
@@ -250,6 +256,7 @@ func (ws *waits) repeatKept(now unit.Mono) unit.Mono {
 // repeat decides a kept request again, and reports whether that answered it.
 func (ws *waits) repeat(w *keptRequest, patient bool) bool {
 	r := &w.request
+	ws.noteRevocations()
 	ws.pacer.Spend(work.Change)
 	a := *ws.decide(r, patient)
 	w.behind = nil
