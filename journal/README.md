@@ -187,6 +187,7 @@ The [bug stories](bugs/README.md) have an index of their own, and [experiments](
 - [Four caveats of tenants](tenants-caveats.md). Four ways around the tenants' rules, and their fixes.
 - [A target that cannot be made to sync](unsynced-targets.md). Exporting to JetStream, which acknowledges before it syncs.
 - [Tenants and limits in the edge](tenants.md). Keeping callers apart within one edge.
+- [One table of who may call](who-may-call.md). Each method's role, scope and size, and ending calls at a revocation.
 - [Sharing an edge's API among tenants](fair-api.md). Keeping one tenant's flood from slowing the others.
 - [One address for every edge](gateway.md). The gateway, and what carries its calls.
 - [Diameter Rx](diameter-rx.md). The first design for admitting calls over Rx. **Partly superseded** by [Rx acts on the edge's record](rx-acts-on-the-edges-record.md). Its way of deciding to abort a call is gone.

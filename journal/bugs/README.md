@@ -685,6 +685,7 @@ A story is listed once, under the subject of its title.
 - [Another's flood barred a tenant's releases](anothers-flood-barred-a-tenants-releases.md)
 - [Callers escaped the tenants' rules](callers-escaped-the-tenants-rules.md)
 - [`headroom release` claimed a tenant's reservation](release-claimed-a-tenants-reservation.md)
+- [Each method chose its own guards](each-method-chose-its-own-guards.md)
 - [One tenant's batch stalled the edge](one-tenants-batch-stalled-the-edge.md)
 - [Options.Tenant broke a stream](the-tenant-option-broke-a-stream.md)
 - [Oversized gzip stalled other tenants](oversized-gzip-stalled-other-tenants.md)
