@@ -53,6 +53,7 @@ type SoftSession struct {
 	sequence uint64
 	ours     bool              // The id may be live by this session's doing,
 	asked    *v1.EnsureRequest // for this wish's class, owner and tenant.
+	unwished bool              // The last answer showed it as live with other terms, which the call has renewed.
 }
 
 // NewSoftSession begins a session that wishes nothing yet. It calls onChange from its own goroutine, before
@@ -121,6 +122,7 @@ func (s *SoftSession) run() {
 		}
 		if err != nil {
 			s.report(SoftStatus{Err: err})
+			s.dropUnwished()
 		}
 	}
 	if s.status.Playing != nil || s.status.Trying {

@@ -104,7 +104,7 @@ func (s *SoftSession) weigh(w *softWish, answer *v1.EnsureResponse, sent time.Ti
 		return &OutdatedError{answer.GetSequence(), standingIn(answer)}
 	}
 	held, now := cmp.Or(answer.GetAdmitted(), answer.GetStanding()), stopwatch.Now()
-	if held != nil && covers(held, w.terms) {
+	if s.unwished = held != nil && !covers(held, w.terms); held != nil && !s.unwished {
 		left := answer.GetExpiresIn().AsDuration()
 		w.book(held, sent.Add(left-left/softDriftPart-s.timeout()/4))
 	} else if held != nil || !w.booked.After(now) || answer.GetRejected() != nil && !answer.GetRejected().GetEarlierMayBeLive() {
@@ -157,11 +157,19 @@ func (s *SoftSession) look(w *softWish) error {
 	return err
 }
 
+// dropUnwished releases a reservation on which nothing flows, since each wish that fails would renew it.
+func (s *SoftSession) dropUnwished() {
+	if s.ours && s.unwished && !s.interrupted() {
+		_, _ = s.ask(&softWish{terms: s.asked, until: stopwatch.Now().Add(s.timeout())}, s.sequence, true) // If that fails, it expires.
+	}
+}
+
 // ask sends an Ensure, or a Release if it clears the way, and gives that up if the wish ends first.
 func (s *SoftSession) ask(w *softWish, sequence uint64, clears bool) (answer *v1.EnsureResponse, err error) {
 	const usualWait = 200 * time.Millisecond
 	release := s.releaseRequest()
 	if clears {
+		s.unwished = false
 		s.raiseSequence() // A late copy must not end what follows.
 	} else {
 		s.ours, s.asked = true, w.terms

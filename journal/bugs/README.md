@@ -33,6 +33,7 @@ A story is listed once, under the subject of its title.
 - [A batch's search skipped the part that was in its way](a-batchs-search-skipped-the-part-in-its-way.md)
 - [A box that tried again kept its own id barred](a-box-kept-its-own-id-barred.md)
 - [A carried expiry hid a late copy's extension](a-carried-expiry-hid-an-extension.md)
+- [A dark box kept its old reservation alive](a-dark-box-stayed-booked.md)
 - [A Go session outlasted its expiry on a machine that was suspended](suspended-caller-outlasts-its-expiry.md)
 - [A held Modify landed after a later one that a session had confirmed](confirmed-modify-cancels-a-shut-out.md)
 - [A Modify lands late or twice](modify-lands-late-or-twice.md)

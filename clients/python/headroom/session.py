@@ -88,6 +88,7 @@ class Session:
         self._played: Terms | None = None  # A change that fails goes back to this.
         self._sequence = 0
         self._ours, self._holder = False, _holder({})  # The id may be live by this session's doing, and for whom.
+        self._unwished = False  # The last answer showed the id as live with other terms, which the call has renewed.
         self._booked, self._expiry = -math.inf, math.inf  # The booking's end by the stopwatch, and as the edge states it.
         self._until = -math.inf  # The wish is given up then.
         self._thread = threading.Thread(target=self._run, name=f"headroom {id}", daemon=True)
@@ -131,6 +132,7 @@ class Session:
                 wish = self._played if error else None
             if error:
                 self._report(Status(error=error))
+                self._drop_unwished()
         if self._status.playing is not None or self._status.trying:
             self._report(Status())
         self._release()
@@ -180,7 +182,8 @@ class Session:
         if answer.get("outdated"):
             return CallError("aborted", "OUTDATED", "another caller is using the id")
         held, rejected = answer.get("admitted") or answer.get("standing"), answer.get("rejected")
-        if held and _covers(held, wish):
+        self._unwished = held is not None and not _covers(held, wish)
+        if held and not self._unwished:
             self._book(held, sent + seconds(answer["expiresIn"]) / _DRIFT - self._timeout / 4)
         elif held or self._booked <= now() or (rejected and not rejected.get("earlierMayBeLive")):
             held, self._booked, self._expiry = None, -math.inf, math.inf
@@ -238,8 +241,14 @@ class Session:
             self._raise_sequence()
         return answer
 
+    def _drop_unwished(self) -> None:
+        """Nothing flows on it, and each wish that fails would renew it."""
+        if self._ours and self._unwished and not self._interrupted():
+            self._until = now() + self._timeout
+            self._clear()
+
     def _clear(self) -> Json | CallError | None:
-        request = self._release_request()
+        request, self._unwished = self._release_request(), False
         self._raise_sequence()  # A late copy must not end what follows.
         return self._ask("Release", request)
 

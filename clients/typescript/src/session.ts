@@ -89,6 +89,7 @@ export class Session {
   #sequence = 0n;
   #ours = false; // The id may be live by this session's doing,
   #asked: Terms = {}; // for this wish's class, owner and tenant.
+  #unwished = false; // The last answer showed the id as live with other terms, which the call has renewed.
   #booked = -Infinity; // The booking's end by the stopwatch,
   #expiry = Infinity; // and as the edge states it.
   #until = -Infinity; // The wish is given up then.
@@ -130,7 +131,10 @@ export class Session {
         if (error && (this.#status.playing || this.#played === wish || OVER.includes(error.reason))) this.#played = undefined;
         wish = error && this.#played;
       }
-      if (error) this.#report({ error });
+      if (error) {
+        this.#report({ error });
+        await this.#dropUnwished();
+      }
     }
     if (this.#status.playing || this.#status.trying) this.#report({});
     await this.#release();
@@ -183,7 +187,8 @@ export class Session {
   #weigh(wish: Terms, answer: EnsureResponse, sent: number): Failure | undefined {
     if (answer.outdated) return new CallError("aborted", "OUTDATED", "another caller is using the id");
     let held = answer.admitted ?? answer.standing;
-    if (held && covers(held, wish)) {
+    this.#unwished = held !== undefined && !covers(held, wish);
+    if (held && !this.#unwished) {
       this.#book(held, sent + parseFloat(answer.expiresIn ?? "0") * 1000 * (1 - SLEW) - this.#timeout / 4);
     } else if (held || this.#booked <= now() || (answer.rejected && !answer.rejected.earlierMayBeLive)) {
       held = undefined;
@@ -257,7 +262,15 @@ export class Session {
     return answer;
   }
 
+  /** Nothing flows on it, and each wish that fails would renew it. */
+  async #dropUnwished(): Promise<void> {
+    if (!this.#ours || !this.#unwished || this.#interrupted()) return;
+    this.#until = now() + this.#timeout;
+    await this.#clear();
+  }
+
   #clear(): Promise<Answer> {
+    this.#unwished = false;
     const request = this.#releaseRequest();
     this.#raiseSequence(); // A late copy must not end what follows.
     return this.#ask("Release", request);

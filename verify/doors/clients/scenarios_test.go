@@ -112,6 +112,23 @@ func TestABoxRestartsIntoAnotherClassButNotAsAnotherOwner(t *testing.T) {
 	})
 }
 
+func TestARestartedBoxThatIsRefusedLeavesNothingBooked(t *testing.T) {
+	inEachScene(t, network, func(s *scene) {
+		s.watching().pullThePlug()
+		b := s.box()
+		b.tune("film", 200_000)
+		b.expect("trying", "stopped "+full)
+		for giveUp := time.Now().Add(ttl / 2); time.Now().Before(giveUp); time.Sleep(10 * time.Millisecond) {
+			if _, err := s.north.Get(s.t.Context(), s.settings.ID); err != nil {
+				break
+			}
+		}
+		s.holds("nothing")
+		b.tune("news", 8000)
+		b.expect("trying", "news@8000")
+	})
+}
+
 // Before the restart, the box had sent a wish and a Release that are still on their way.
 func TestLateCallsFromBeforeARestartChangeNothing(t *testing.T) {
 	inEachScene(t, network, func(s *scene) {
