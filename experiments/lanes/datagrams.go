@@ -52,7 +52,7 @@ func (g *datagrams) send(m *wire.Ship) {
 	g.batch.Parts = append(g.batch.Parts, m.Parts...)
 	both := &wire.Ship{Prev: m.Prev, Parts: append(g.last, m.Parts...)}
 	if len(g.last) > 0 {
-		both.Prev.Pos--
+		both.Prev = both.Prev.Plus(-1)
 	}
 	g.nonce, g.last = g.nonce+1, m.Parts
 	g.plain = wire.Append(g.plain[:0], both)

@@ -115,8 +115,8 @@ type node struct {
 
 func (n *node) receive(_ unit.NodeID, batch []wire.Message) {
 	for _, m := range batch {
-		if ship, ok := m.(*wire.Ship); ok && len(ship.Parts) > 0 && int(ship.Prev.Pos) <= n.has {
-			n.has = max(n.has, int(ship.Parts[len(ship.Parts)-1].End.Pos))
+		if ship, ok := m.(*wire.Ship); ok && len(ship.Parts) > 0 && int(ship.Prev.In(ship.Prev.Run)) <= n.has {
+			n.has = max(n.has, int(ship.Parts[len(ship.Parts)-1].End.In(ship.Parts[len(ship.Parts)-1].End.Run)))
 		}
 	}
 }
@@ -158,7 +158,7 @@ func runEnd() (r record) {
 			n.Sweep(func(peer.Receiver) {
 				pos := unit.Position(len(r.Sent))
 				r.Sent = append(r.Sent, stopwatch.SinceBoot())
-				send(&wire.Ship{Prev: unit.Mark{Pos: pos}, Parts: []wire.Part{{End: unit.Mark{Pos: pos + 1}, Frame: disk.Frame{Data: data}}}})
+				send(&wire.Ship{Prev: unit.Mark{}.At(pos), Parts: []wire.Part{{End: unit.Mark{}.At(pos + 1), Frame: disk.Frame{Data: data}}}})
 			})
 		})
 	} else {

@@ -54,7 +54,7 @@ type refill struct {
 
 func (r *refill) Send(to unit.NodeID, m wire.Message) {
 	l, ship := r.lines[to], m.(*wire.Ship)
-	if l.laterDelay != nil && l.has.Pos > 0 {
+	if l.laterDelay != nil && position(l.has) > 0 {
 		l.delay = l.laterDelay()
 	}
 	l.freeAt = max(l.freeAt, r.now)
@@ -71,13 +71,13 @@ func (r *refill) run(slices unit.Position, d time.Duration) {
 	for r.now = 1; r.now.Sub(0) < d; r.now = r.now.Add(time.Millisecond) {
 		s.Hurry(r.restated < slices)
 		if r.admits > 0 && r.restated > 0 && r.restated < slices {
-			end.Pos++
+			end = end.Plus(1)
 			s.Append(wire.Part{End: end, Frame: disk.Frame{Data: make([]byte, r.admits)}})
 		}
 		if s.target(0).heard && s.target(1).heard && r.restated < slices && !s.Congested(r.now) {
-			end.Pos++
+			end = end.Plus(1)
 			r.restated++
-			s.Append(wire.Part{End: end, Frame: disk.Frame{Data: make([]byte, 32<<10), Base: end.Pos == 1, Trim: r.restated == slices}})
+			s.Append(wire.Part{End: end, Frame: disk.Frame{Data: make([]byte, 32<<10), Base: position(end) == 1, Trim: r.restated == slices}})
 		}
 		s.Flush(r.now)
 		for i, l := range r.lines {
@@ -109,8 +109,8 @@ func TestARefillMakesNoLongQueueOnTheSlowerLine(t *testing.T) {
 			if c.line.longestWait > absentAfter/2 {
 				t.Errorf("the backup's own receipts and chunks would wait for %v", c.line.longestWait)
 			}
-			if c.line.has.Pos != slices {
-				t.Errorf("the backup has %d of %d slices", c.line.has.Pos, slices)
+			if position(c.line.has) != slices {
+				t.Errorf("the backup has %d of %d slices", position(c.line.has), slices)
 			}
 		})
 	}
@@ -129,8 +129,8 @@ func TestARefillKeepsItsPaceOnALineThatHasChanged(t *testing.T) {
 		r := refill{lines: []*refillLine{new(line), new(line)}}
 		r.run(slices, 12*time.Second)
 		for _, l := range r.lines {
-			if l.has.Pos != slices {
-				t.Errorf("%s: a backup has %d of %d slices", name, l.has.Pos, slices)
+			if position(l.has) != slices {
+				t.Errorf("%s: a backup has %d of %d slices", name, position(l.has), slices)
 			}
 		}
 	}
@@ -183,7 +183,7 @@ func TestACutLeavesOneGapInACopy(t *testing.T) {
 	gaps := 0
 	for i := range frames {
 		now = now.Add(10 * time.Millisecond)
-		end.Pos++
+		end = end.Plus(1)
 		size, compacting := 8<<10, i%cycle <= trimAt
 		if compacting {
 			size *= 9
@@ -204,8 +204,8 @@ func TestACutLeavesOneGapInACopy(t *testing.T) {
 			}
 		}
 	}
-	if gaps != 1 || has.Pos < frames-cycle {
-		t.Errorf("the copy has %d gaps, and ends at frame %d of %d", gaps, has.Pos, frames)
+	if gaps != 1 || position(has) < frames-cycle {
+		t.Errorf("the copy has %d gaps, and ends at frame %d of %d", gaps, position(has), frames)
 	}
 }
 
@@ -215,10 +215,10 @@ func TestAnOvertakenRefusalCostsNoRefill(t *testing.T) {
 		s, end := shipperTo(line, 0)
 		answer := func(has unit.Position, refused bool) {
 			m := &wire.Receipt{Attempt: line.ships[len(line.ships)-1].Attempt, Has: end, Whole: true, Refused: refused}
-			m.Has.Pos = has
+			m.Has = m.Has.At(has)
 			s.Receive(1, 0, m)
-			end.Pos++
-			s.Append(wire.Part{End: end, Frame: disk.Frame{Data: make([]byte, shipBytes), Base: end.Pos == 1, Trim: end.Pos == 1}})
+			end = end.Plus(1)
+			s.Append(wire.Part{End: end, Frame: disk.Frame{Data: make([]byte, shipBytes), Base: position(end) == 1, Trim: position(end) == 1}})
 			s.Flush(1)
 		}
 		s.Flush(1)

@@ -52,7 +52,7 @@ func (s *Shipper) sound(now unit.Mono, t *target, sentAt unit.Mono) {
 	if !s.sounds(now) {
 		*o = sounding{}
 		if s.hurrying && t.pace.widened == 0 && t.pace.slow >= queueTrips && t.streams(now) && !s.outpaced(now, t) {
-			*o = sounding{of: t, behind: t.sent.Pos, emptyAt: unit.Never}
+			*o = sounding{of: t, behind: t.sent.In(t.sent.Run), emptyAt: unit.Never}
 		}
 	}
 	switch trip := now.Sub(sentAt); {

@@ -34,7 +34,7 @@ func TestEachFrameIsSentAndSyncedAtOnce(t *testing.T) {
 		due := w.end
 		w.append(disk.Frame{})
 		if w.step(); w.hosts[first].has() != w.end || w.hosts[first].durable() != due {
-			t.Fatalf("frame %d has not arrived, or the one before is not synced", w.end.Pos)
+			t.Fatalf("frame %d has not arrived, or the one before is not synced", position(w.end))
 		}
 	}
 }
@@ -63,8 +63,8 @@ func TestAWholeCopyStaysAndAbandonedRefillsTakeNoRoom(t *testing.T) {
 			t.Fatalf("the refill has got to %+v of %+v", h.has(), w.end)
 		}
 	}
-	if n := len(h.files[0].frames) + len(h.files[1].frames); n > 2*int(whole.Pos) {
-		t.Errorf("a log of %d frames takes %d at its backup", whole.Pos, n)
+	if n := len(h.files[0].frames) + len(h.files[1].frames); n > 2*int(position(whole)) {
+		t.Errorf("a log of %d frames takes %d at its backup", position(whole), n)
 	}
 	w.append(disk.Frame{Trim: true})
 	if w.run(time.Second); h.durable() != w.end || !h.keeper.open(owner).back.empty() {
@@ -109,7 +109,7 @@ func TestASealShutsAnEarlierRunOutForGood(t *testing.T) {
 func TestACopyThatIsBeingErasedIsNotSaidToBeWhole(t *testing.T) {
 	w := newWorld(t, first)
 	k := w.hosts[first].keeper
-	one, two := unit.Mark{Incarnation: 1, Run: 1, Pos: 1}, unit.Mark{Incarnation: 1, Run: 1, Pos: 2}
+	one, two := unit.Mark{Incarnation: 1, Run: 1}.At(1), unit.Mark{Incarnation: 1, Run: 1}.At(2)
 	k.Receive(w.now, owner, &wire.Ship{Parts: []wire.Part{{End: one, Frame: disk.Frame{Base: true, Trim: true}}, {End: two}}})
 	k.Saved(Logs(owner)[0], 1)
 	k.SetPlan(planWith())
@@ -143,7 +143,7 @@ func TestAStreamThatFillsItsKeeperWaitsOnlyForTheDisk(t *testing.T) {
 		w.step()
 	}
 	if h.has() != w.end {
-		t.Errorf("after a second the copy ends at %d of %d", h.has().Pos, w.end.Pos)
+		t.Errorf("after a second the copy ends at %d of %d", position(h.has()), position(w.end))
 	}
 }
 
@@ -161,7 +161,7 @@ func TestAFailedDiskHoldsLittleForAllItsCopiesTogether(t *testing.T) {
 	var end unit.Mark
 	data := make([]byte, shipment)
 	for pos := range unit.Position(100) {
-		next := unit.Mark{Incarnation: 1, Run: 1, Pos: pos + 1}
+		next := unit.Mark{Incarnation: 1, Run: 1}.At(pos + 1)
 		for id := range unit.NodeID(owners) {
 			k.Receive(1, id, &wire.Ship{Prev: end, Parts: []wire.Part{{End: next, Frame: disk.Frame{Data: data}}}})
 		}
@@ -238,9 +238,9 @@ func TestOnlyAShipmentThatEndsTheLogShowsItsHead(t *testing.T) {
 		w.append(disk.Frame{})
 	}
 	to := w.shipper.targets[0]
-	for to.backlog = (backlog{behind: true}); to.next <= w.end.Pos; {
+	for to.backlog = (backlog{behind: true}); to.next <= position(w.end); {
 		head := headShownBy(&wire.Ship{Parts: w.shipper.gather(to)})
-		if ends := to.next > w.end.Pos; ends && head != w.end || !ends && head != (unit.Mark{}) {
+		if ends := to.next > position(w.end); ends && head != w.end || !ends && head != (unit.Mark{}) {
 			t.Fatalf("the shipment before frame %d shows the head %+v of %+v", to.next, head, w.end)
 		}
 	}
@@ -328,7 +328,7 @@ func TestARefillInSmallFramesDoesNotStopForALazySync(t *testing.T) {
 	c := h.keeper.open(owner)
 	c.front.unsavedBytes = maxUnsaved/2 - 2 // The first frame's header takes it past that.
 	for pos := range unit.Position(2) {
-		h.keeper.take(c, &wire.Ship{Parts: []wire.Part{{End: unit.Mark{Pos: 1 + pos}, Frame: disk.Frame{Data: []byte{1}}}}})
+		h.keeper.take(c, &wire.Ship{Parts: []wire.Part{{End: unit.Mark{}.At(1 + pos), Frame: disk.Frame{Data: []byte{1}}}}})
 	}
 	if !h.file(c.front.log).frames[1].Prompt {
 		t.Error("half of the room is full, and no sync is asked for")

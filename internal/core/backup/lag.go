@@ -12,7 +12,7 @@ const lagAfter = 10 * time.Second
 
 // keepsUp reports whether a backup has a whole copy, and saves what it is sent.
 func (s *Shipper) keepsUp(now unit.Mono, t *target) bool {
-	return s.holds(t, 0) && !t.partial && t.next != 0 && t.taking(now) && t.saving()
+	return s.holds(t, unit.Mark{}) && !t.partial && t.next != 0 && t.taking(now) && t.saving()
 }
 
 // couldRestore reports whether a backup could give a new disk all that its edge has: the log, and the older events.

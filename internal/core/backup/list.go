@@ -147,7 +147,7 @@ func (s *Shipper) covered(m unit.Mark) bool {
 }
 
 func (s *Shipper) covers(t *target, m unit.Mark) bool {
-	return !t.outgoing && s.holds(t, 0) && !t.absent(s.now) && t.synced.end.Compare(m) >= 0
+	return !t.outgoing && s.holds(t, unit.Mark{}) && !t.absent(s.now) && t.synced.end.Compare(m) >= 0
 }
 
 // tellHome sends the wanted list until home has it, and returns when to do so again. A refounded home needs it anew.
@@ -157,7 +157,7 @@ func (s *Shipper) tellHome(now unit.Mono) unit.Mono {
 	switch {
 	case r.changed:
 		return now // The edge logs it in its next step.
-	case r.agreed(home), s.head.Pos < r.loggedIn:
+	case r.agreed(home), s.head.In(s.head.Run) < r.loggedIn:
 		return unit.Never
 	case now >= r.tellAt:
 		s.env.Send(leader, &wire.ListBackups{Group: home, Run: s.head.Run, List: r.Wanted})

@@ -42,7 +42,7 @@ func TestAStoppedBackupIsWaitedForOnlyIfItMayHaveMore(t *testing.T) {
 
 func TestAStoppedBackupIsFedButNotCountedOnUntilHomeHasClearedIt(t *testing.T) {
 	w := stopped(t)
-	countsOnIt := func() bool { return w.shipper.holds(w.shipper.target(second), 0) }
+	countsOnIt := func() bool { return w.shipper.holds(w.shipper.target(second), unit.Mark{}) }
 	w.dark[second], w.dark[home] = false, true
 	for range 2 {
 		w.run(time.Second)
@@ -63,7 +63,7 @@ func TestHomeHearsOfAStopOnlyOnceItIsLogged(t *testing.T) {
 	w := backedUp(t, first, second)
 	w.dark[second], w.hosts[owner].stalled = true, true
 	w.run(2 * stopAfter)
-	w.shipper.Logged(w.end.Pos + 1)
+	w.shipper.Logged(position(w.end) + 1)
 	w.run(time.Second)
 	if l, _ := w.listing(second); l.Stopped {
 		t.Error("a crash would forget the stop that home has heard of")

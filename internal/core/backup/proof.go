@@ -14,7 +14,7 @@ import (
 // home keeps that key with the list. A backup can then only withhold the end of a log, as one that has lost its disk does.
 
 func numbersOf(m unit.Mark) [4]uint64 {
-	return [...]uint64{uint64(m.Incarnation), uint64(m.Number), uint64(m.Run), uint64(m.Pos)}
+	return [...]uint64{uint64(m.Incarnation), uint64(m.Number), uint64(m.Run), uint64(m.In(m.Run))}
 }
 
 func tagMark(t *proof.Tagger, secret proof.Secret, m unit.Mark) proof.Tag {

@@ -30,8 +30,8 @@ func (x extent) compare(y extent) int {
 
 func (b *source) tip() tip {
 	t := tip{b.said.Whole, b.said.Whole}
-	if heard := b.said.Heard; heard.Run == t.end.Run {
-		t.synced.Pos = min(t.end.Pos, heard.Pos)
+	if heard := b.said.Heard; heard.Run == t.end.Run && t.end.Reaches(heard) {
+		t.synced = t.end.At(heard.In(t.end.Run))
 	}
 	return t
 }

@@ -39,7 +39,7 @@ func TestTheDisksOwnLogIsTakenUnlessACopyRanksHigher(t *testing.T) {
 	if c, done := w.choose(w.end, time.Second); !done || c.End != w.end || c.Frames != nil {
 		t.Errorf("chose %+v over an equal log of its own", c)
 	}
-	earlierRun := unit.Mark{Incarnation: 1, Run: 99, Pos: 1000}
+	earlierRun := unit.Mark{Incarnation: 1, Run: 99}.At(1000)
 	for _, own := range []unit.Mark{shorter, earlierRun} {
 		if c, _ := w.choose(own, time.Second); c.End != w.end || c.From != second {
 			t.Errorf("with its own log at %+v, it chose %+v", own, c.End)
@@ -116,7 +116,7 @@ func TestWhatAStalledDiskShippedRanksAndIsNoEvidenceAgainstIt(t *testing.T) {
 	w := backedUp(t, first)
 	synced := w.end
 	for range 2 {
-		w.end.Pos++
+		w.end = w.end.Plus(1)
 		w.shipper.Append(wire.Part{End: w.end, Frame: disk.Frame{Data: w.dataAt(w.end)}, Unsynced: true})
 	}
 	w.run(time.Second)
@@ -151,7 +151,7 @@ func forgetSeal(t *testing.T) *world {
 
 	w.dark[first], h.stalled = true, false
 	h.start()
-	w.end.Pos++
+	w.end = w.end.Plus(1)
 	late := wire.Part{End: w.end, Frame: disk.Frame{Data: w.dataAt(w.end)}}
 	h.keeper.Receive(w.now, owner, &wire.Ship{Number: w.end.Number, Prev: sealedAt, Parts: []wire.Part{late}})
 	w.run(5 * time.Second)

@@ -284,9 +284,10 @@ func (s *Shipper) SetStalled(stalled bool) { s.stalled = stalled }
 // Finish says that the log has its last frame, which the backups are to sync at once.
 func (s *Shipper) Finish() { s.finished = true }
 
-// holds reports whether a backup has said that it has synced a whole copy of this incarnation's log, up to a position at least.
-func (s *Shipper) holds(t *target, pos unit.Position) bool {
-	return t.synced.whole && s.countsOn(t) && !t.stale && t.synced.end.Incarnation == s.head.Incarnation && t.synced.end.Pos >= pos
+// holds reports whether a backup has said that it has synced a whole copy of this incarnation's log, up to a mark at least.
+// An earlier run's copy may be the longer, with frames that a stalled stop shipped and the disk never had.
+func (s *Shipper) holds(t *target, upTo unit.Mark) bool {
+	return t.synced.whole && s.countsOn(t) && !t.stale && t.synced.end.Incarnation == s.head.Incarnation && t.synced.end.Reaches(upTo)
 }
 
 // Complete reports whether every backup has synced a whole copy. After Finish, each must have the last frame too.
@@ -306,12 +307,12 @@ func (s *Shipper) Securing(now, since unit.Mono) bool {
 	})
 }
 
-// last is the position of the log's last frame, or zero while it has none.
-func (s *Shipper) last() unit.Position {
+// last is the end of the log's last frame, or zero while it has none.
+func (s *Shipper) last() unit.Mark {
 	if !s.finished {
-		return 0
+		return unit.Mark{}
 	}
-	return s.tail[len(s.tail)-1].End.Pos
+	return s.tail[len(s.tail)-1].End
 }
 
 // saving reports whether the backup's disk syncs what it is given.
@@ -369,9 +370,10 @@ func (s *Shipper) ship(now unit.Mono, t *target) {
 // only the start of one base after another, and would have to store them all until a trim.
 func (s *Shipper) resume(t *target) {
 	t.next = 0
-	i := s.index(t.sent.Pos)
+	pos := t.sent.In(t.sent.Run)
+	i := s.index(pos)
 	if t.sent.Incarnation == s.head.Incarnation && (i == -1 && t.sent == s.before || i >= 0 && i < len(s.tail) && t.sent == s.tail[i].End) {
-		t.next = t.sent.Pos + 1
+		t.next = pos + 1
 	} else if base, trimmed := s.bestBase(); base != 0 && (s.finished && trimmed || !s.finished && !t.absent(s.now)) {
 		t.next, t.partial, t.gap = base, true, true
 	}
@@ -383,10 +385,10 @@ func (s *Shipper) bestBase() (base unit.Position, trimmed bool) {
 	for _, p := range slices.Backward(s.tail) {
 		switch {
 		case !p.Frame.Base || p.End.Incarnation != s.head.Incarnation:
-		case p.End.Pos <= s.trimmed:
-			return p.End.Pos, true
+		case p.Position() <= s.trimmed:
+			return p.Position(), true
 		case base == 0:
-			base = p.End.Pos
+			base = p.Position()
 		}
 	}
 	return base, false

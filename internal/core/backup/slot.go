@@ -42,16 +42,13 @@ type extent struct {
 func (x extent) plus(p wire.Part) extent {
 	next := extent{end: p.End, whole: x.whole || p.Frame.Trim, proof: p.Proof.Synced}
 	if p.Unsynced {
-		next.ahead, next.proof = p.End.Pos-x.heard().Pos, x.proof
+		next.ahead, next.proof = p.Position()-x.heard().In(x.end.Run), x.proof
 	}
 	return next
 }
 
 // heard is how far the slot shows that the edge's own disk had the log.
-func (x extent) heard() unit.Mark {
-	x.end.Pos -= x.ahead
-	return x.end
-}
+func (x extent) heard() unit.Mark { return x.end.Plus(-int(x.ahead)) }
 
 type unsavedFrame struct {
 	extent

@@ -13,11 +13,11 @@ import (
 // before, right behind it, the two are shipped as one.
 func (s *Shipper) Append(p wire.Part) {
 	// No stream runs on across a break, or into a log that was taken from a backup.
-	if n := len(s.tail); n > 0 && (p.End.Pos != s.tail[n-1].End.Pos+1 || p.End.Incarnation != s.tail[n-1].End.Incarnation) {
+	if n := len(s.tail); n > 0 && (p.Position() != s.tail[n-1].Position()+1 || p.End.Incarnation != s.tail[n-1].End.Incarnation) {
 		s.tail, s.offsets, s.before = nil, nil, unit.Mark{}
 	}
 	if p.Frame.Trim {
-		s.trimmed = p.End.Pos
+		s.trimmed = p.Position()
 	}
 	s.tail, s.offsets = append(s.tail, p), append(s.offsets, s.total)
 	s.head = p.End
@@ -36,12 +36,12 @@ func (s *Shipper) SetRoom(bytes int) { s.room = bytes }
 // keepsFirst reports whether the tail's first frame stays.
 func (s *Shipper) keepsFirst() bool {
 	const partBytes = 80
-	pos, bytes := s.tail[0].End.Pos, s.total-s.offsets[1]
+	pos, bytes := s.tail[0].Position(), s.total-s.offsets[1]
 	if bytes <= TailBytes && len(s.tail) <= tailParts {
 		return !s.everywhere(pos)
 	}
 	return bytes+partBytes*len(s.tail) <= TailBytes+s.room && slices.ContainsFunc(s.targets, func(t *target) bool {
-		resuming := t.next == 0 && t.sent.Incarnation == s.head.Incarnation && t.sent.Pos+1 == pos
+		resuming := t.next == 0 && t.sent.Incarnation == s.head.Incarnation && t.sent == s.before
 		return !t.absent(s.now) && (resuming || t.next >= pos && t.confirmed() < pos)
 	})
 }
@@ -56,13 +56,13 @@ func (t *target) confirmed() unit.Position {
 	case t.next == 0:
 		return 0
 	case t.has.Incarnation == t.sent.Incarnation:
-		return max(t.has.Pos, t.start-1)
+		return max(t.has.In(t.sent.Run), t.start-1)
 	}
 	return t.start - 1
 }
 
 // index returns a frame's place in the tail, which is negative if it has been dropped.
-func (s *Shipper) index(pos unit.Position) int { return int(pos) - int(s.tail[0].End.Pos) }
+func (s *Shipper) index(pos unit.Position) int { return int(pos) - int(s.tail[0].Position()) }
 
 func (s *Shipper) bytesFrom(pos unit.Position) int {
 	if i := max(0, s.index(pos)); i < len(s.tail) {

@@ -149,7 +149,7 @@ func (w *world) listing(node unit.NodeID) (l wire.Listing, listed bool) {
 // begin ends a start with a break from a log.
 func (w *world) begin(from unit.Mark) {
 	run := w.books.Newest(owner)
-	w.end = unit.Mark{Incarnation: unit.IncarnationID(2 * run.Number), Number: run.Number, Run: run.ID, Pos: from.Pos}
+	w.end = unit.Mark{Incarnation: unit.IncarnationID(2 * run.Number), Number: run.Number, Run: run.ID}.At(position(from))
 	w.logged, w.search = w.search.List(), nil
 	w.resume()
 }
@@ -161,12 +161,12 @@ func (w *world) resume() {
 }
 
 func (w *world) dataAt(end unit.Mark) []byte {
-	data := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(end.Run)), uint64(end.Pos))
+	data := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(end.Run)), uint64(position(end)))
 	return bytes.Repeat(data, w.size/len(data))
 }
 
 func (w *world) append(f disk.Frame) {
-	w.end.Pos++
+	w.end = w.end.Plus(1)
 	f.Data = w.dataAt(w.end)
 	w.shipper.Append(wire.Part{End: w.end, Frame: f})
 }
@@ -189,7 +189,7 @@ func (w *world) step() {
 		w.search.Flush(w.now)
 	} else if w.shipper.Flush(w.now); w.shipper.Changed() && !w.hosts[owner].stalled {
 		w.logged = w.shipper.List()
-		w.shipper.Logged(w.end.Pos + 1)
+		w.shipper.Logged(position(w.end) + 1)
 		w.append(disk.Frame{})
 	}
 	for id := range home {
@@ -235,9 +235,9 @@ func (w *world) choose(own unit.Mark, patience time.Duration) (c Copy, done bool
 	at := c.End
 	for _, f := range slices.Backward(c.Frames) {
 		if !bytes.Equal(f.Data, w.dataAt(at)) {
-			w.t.Fatalf("the copy that ends at %+v lacks frame %d", c.End, at.Pos)
+			w.t.Fatalf("the copy that ends at %+v lacks frame %d", c.End, position(at))
 		}
-		at.Pos--
+		at = at.Plus(-1)
 	}
 	return c, done
 }
@@ -370,3 +370,5 @@ func (h *host) durable() (best unit.Mark) {
 
 // has is the end of the last frame that the backup has been sent.
 func (h *host) has() unit.Mark { return h.keeper.open(owner).front.end }
+
+func position(m unit.Mark) unit.Position { return m.In(m.Run) }

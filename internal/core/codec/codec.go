@@ -6,7 +6,8 @@
 //		Kbps unit.Kbps   `pb:"2"`
 //	}
 //
-// Every exported field has a number, or `pb:"-"` if it is not encoded. A field may be a bool, an integer,
+// Every exported field has a number, or `pb:"-"` if it is not encoded. Any other is encoded if it has one.
+// A field may be a bool, an integer,
 // a float64, a string, a slice or array of bytes, or a struct; a pointer to one of those; a slice of either; or an array of numbers.
 // Zero values take no room, an empty slice comes back nil, and equal values have equal encodings.
 //
@@ -20,6 +21,7 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -102,9 +104,19 @@ type Field struct {
 	Since  uint32       // The feature version that added the field, or zero if the first had it.
 
 	index    int
+	private  bool
 	tag      uint64
 	latest   uint32 // This is the highest Since of the field and of all within it.
 	indirect bool   // The slice holds pointers, none of them nil.
+}
+
+// In returns the field of a struct, so that it can be set.
+func (f *Field) In(v reflect.Value) reflect.Value {
+	value := v.Field(f.index)
+	if f.private {
+		return reflect.NewAt(value.Type(), value.Addr().UnsafePointer()).Elem()
+	}
+	return value
 }
 
 const maxNumber = 2047 // A tag then fits two bytes.
@@ -118,7 +130,7 @@ func LayoutOf(t reflect.Type) *Layout {
 	}
 	l := &Layout{Type: t}
 	for f := range t.Fields() {
-		if (f.IsExported() || f.Anonymous) && f.Tag.Get("pb") != "-" {
+		if tag := f.Tag.Get("pb"); (f.IsExported() || f.Anonymous || tag != "") && tag != "-" {
 			l.add(f)
 		}
 	}
@@ -132,7 +144,7 @@ func (l *Layout) add(from reflect.StructField) {
 	if err != nil || number < 1 || number > maxNumber || l.field(protowire.Number(number)) != nil {
 		panic(fmt.Sprintf("%v.%s needs a pb tag with a number of its own, from 1 to %d", l.Type, from.Name, maxNumber))
 	}
-	f := &Field{Name: from.Name, Number: protowire.Number(number), Type: from.Type, index: from.Index[0]}
+	f := &Field{Name: strings.ToUpper(from.Name[:1]) + from.Name[1:], private: !from.IsExported() && !from.Anonymous, Number: protowire.Number(number), Type: from.Type, index: from.Index[0]}
 	switch t := from.Type; {
 	case t.Kind() == reflect.Pointer:
 		f.Count, f.Type = Optional, t.Elem()

@@ -35,7 +35,7 @@ func (d decoder) fields(b []byte, l *Layout, v reflect.Value) error {
 		var err error
 		switch f := l.field(number); {
 		case f != nil:
-			n, err = d.field(b, wireType, f, v.Field(f.index))
+			n, err = d.field(b, wireType, f, f.In(v))
 		case d.skim:
 			n = protowire.ConsumeFieldValue(number, wireType, b)
 			err = protowire.ParseError(n)

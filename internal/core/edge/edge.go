@@ -74,7 +74,7 @@ type Edge struct {
 func openEdge(s *site, p *plan.Plan, out *start.Outcome) (*Edge, work.Job) {
 	e := &Edge{site: s, plan: p, state: out.Log.State, verdict: out.Verdict, from: out.From, resequenced: out.Resequenced, aloneAt: unit.Never}
 	resumed := out.Kind == view.Resumed
-	e.log = commitlog.New(e.env, e.state.Lineage.Head().Pos)
+	e.log = commitlog.New(e.env, e.state.Lineage.End())
 	if !resumed && !out.Rewritten {
 		e.startRecord = e.log.Next()
 	}

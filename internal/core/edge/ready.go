@@ -131,13 +131,13 @@ func emptied[T any](list []T) []T {
 func named(sent wire.Message) unit.Position {
 	switch m := sent.(type) {
 	case *wire.CheckIn:
-		return m.Mark.Pos
+		return m.Mark.In(m.Mark.Run)
 	case *wire.Report:
 		return m.Pos
 	case *wire.Ship:
 		for _, p := range slices.Backward(m.Parts) {
 			if !p.Unsynced {
-				return p.End.Pos
+				return p.Position()
 			}
 		}
 	}

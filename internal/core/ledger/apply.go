@@ -94,6 +94,9 @@ func (l *Ledger) Current(c Caller) *Account {
 	return a
 }
 
+// hear notes how far the account's run has got.
+func (a *Account) hear(c Caller) { a.Mark = a.Mark.Heard(c.Run, c.Pos) }
+
 func (l *Ledger) grant(t *Transfer) bool {
 	a := l.Current(t.Caller)
 	if a == nil || l.OfferOf(a.Node) != nil {
@@ -112,7 +115,7 @@ func (l *Ledger) takeBack(t *Transfer) bool {
 	if !l.lower(&a.Charge, less, a.Deadline, evidence{kind: returned}) {
 		return false
 	}
-	a.Mark.Pos = max(a.Mark.Pos, t.Caller.Pos)
+	a.hear(t.Caller)
 	return true
 }
 
@@ -121,7 +124,8 @@ func (l *Ledger) renew(r *Renew) bool {
 	if a == nil {
 		return false
 	}
-	a.Mark.Pos, a.Renewed = max(a.Mark.Pos, r.Caller.Pos), r.Term.Now
+	a.hear(r.Caller)
+	a.Renewed = r.Term.Now
 	return l.putOff(a, r.Term)
 }
 

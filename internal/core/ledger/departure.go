@@ -37,7 +37,8 @@ func (l *Ledger) offer(k *Closing) bool {
 	if a == nil || made {
 		return false
 	}
-	a.Mark.Pos, a.Lease = max(a.Mark.Pos, k.Caller.Pos), Deadline{} // A closed log never goes on alone.
+	a.hear(k.Caller)
+	a.Lease = Deadline{} // A closed log never goes on alone.
 	l.Offers = slices.Insert(l.Offers, i, Offer{Closing: *k, At: l.Stopwatch})
 	l.stamp(a.Node)
 	return true

@@ -18,7 +18,7 @@ func TestAnOfferIsTakenUnlessARunFollows(t *testing.T) {
 	c.Pos = 50
 	expect(t, l, Op{Offer: &Closing{Keeping: *keeping(c, 200)}}, true, "an offer")
 	expect(t, l, Op{Grant: &Transfer{Caller: c, Total: 700}}, false, "a grant to a closed run")
-	if got := l.Account(1).Mark.Pos; got != 50 {
+	if got := l.Account(1).Mark.In(l.Account(1).Mark.Run); got != 50 {
 		t.Errorf("the account is at position %d, so a log without the close could take it over", got)
 	}
 	followed := l.Clone()

@@ -93,8 +93,8 @@ func (l *Ledger) takeNumber(n *Numbering) bool {
 	if n.Run == 0 || n.Seen < l.Newest(n.Node).Number || n.Seen.Generation() > n.Generation {
 		return false
 	}
-	if a := l.Account(n.Node); a != nil && a.Mark.Run == n.Heard.Run {
-		a.Mark.Pos = max(a.Mark.Pos, n.Heard.Pos)
+	if a := l.Account(n.Node); a != nil {
+		a.hear(n.Heard)
 	}
 	r := l.openRegister(n.Node, wire.BackupList{Backups: n.Presumed, Key: n.Key})
 	r.Numbered = wire.Run{Number: max(n.Seen+1, unit.FirstRun(n.Generation)), ID: n.Run}
@@ -131,7 +131,7 @@ func (l *Ledger) pair(next *Pairing) bool {
 	case r == nil, next.Run != r.Numbered.ID, next.Run != l.Newest(next.Node).ID, next.Change <= r.Pairings:
 		return false
 	case checkedIn:
-		a.Mark.Pos = max(a.Mark.Pos, next.From)
+		a.Mark = a.Mark.Heard(next.Run, next.From)
 	case next.Holders != r.NumberedOn:
 		return false
 	}

@@ -33,7 +33,7 @@ func TestANumberShutsTheEarlierRunOutAndFencesNothing(t *testing.T) {
 	expect(t, l, Op{Return: &Transfer{Caller: earlier, Total: 100}}, false, "its return")
 	expect(t, l, Op{Renew: &Renew{Caller: earlier}}, false, "its renewal")
 	expect(t, l, checkIn(l, 1, 1, 1), false, "its check-in")
-	if got := l.Account(1).Mark; got != (unit.Mark{Incarnation: 1, Run: 1, Pos: 40}) {
+	if got := l.Account(1).Mark; got != (unit.Mark{Incarnation: 1, Run: 1}.At(40)) {
 		t.Errorf("home has heard %+v", got)
 	}
 	expect(t, l, numberedCheckIn(l, 1, 2, 1), true, "the start's check-in")
@@ -136,7 +136,7 @@ func TestHoldersChangeAtACheckInAndInTheOrderOfTheNewestRunsPairings(t *testing.
 	step(numberedCheckIn(l, 1, 2, 1), true, "its check-in", own)
 	step(pair(2, 3, both), true, "its third pairing", both)
 	step(pair(2, 2, own), false, "its second", both)
-	if heard := l.Account(edge).Mark.Pos; heard != 70 {
+	if heard := l.Account(edge).Mark.In(l.Account(edge).Mark.Run); heard != 70 {
 		t.Errorf("home has heard up to %d, so it could not tell the standby's disk from an older one", heard)
 	}
 	takeover := takeNumber(3, 1)

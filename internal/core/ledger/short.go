@@ -58,7 +58,7 @@ func (l *Ledger) allow(w *Transfer, totals wire.Allowance) bool {
 		return false
 	}
 	a.Totals[a.openTotal(w.Link)].Long = is
-	a.Mark.Pos = max(a.Mark.Pos, w.Caller.Pos)
+	a.hear(w.Caller)
 	if is.Raised > was.Raised {
 		l.stamp(a.Node)
 	}

@@ -29,7 +29,10 @@ func (l Lineage) Head() unit.Mark {
 }
 
 // Reach records how far the run now writing has got.
-func (l Lineage) Reach(pos unit.Position) { l[len(l)-1].Pos = pos }
+func (l Lineage) Reach(pos unit.Position) { l[len(l)-1] = l.Head().At(pos) }
+
+// End is that position.
+func (l Lineage) End() unit.Position { return l.Head().In(l.Head().Run) }
 
 // Begin adds a run, which starts at the given mark. A new incarnation forgets all before it.
 func (l Lineage) Begin(m unit.Mark) Lineage {
@@ -58,6 +61,15 @@ func (l Lineage) Alone() (runs int) {
 // Numbered is where the last run with a number of its own ended. A log ranks by that, since an old disk can write any length alone.
 func (l Lineage) Numbered() unit.Mark { return l[:len(l)-l.Alone()].Head() }
 
+// Before returns the runs before one whose number home has also given to a rival, which has checked in. A log ranks by those.
+func (l Lineage) Before(rival unit.Mark) Lineage {
+	numbered := l.Numbered()
+	if rival.Number == 0 || rival.Number != numbered.Number || rival.Run == numbered.Run {
+		return l
+	}
+	return l[:len(l)-l.Alone()-1]
+}
+
 // Number gives the run now writing a number of its own.
 func (l Lineage) Number(n unit.RunNumber) { l[len(l)-1].Number = n }
 
@@ -66,8 +78,8 @@ func (l Lineage) Number(n unit.RunNumber) { l[len(l)-1].Number = n }
 // A run from before the oldest that is listed says nothing. Either a break has done without
 // its last records, or so many starts have followed it that it has been forgotten.
 func (l Lineage) Lacks(heard unit.Mark) bool {
-	holds := func(run unit.Mark) bool { return run.Run == heard.Run && run.Pos >= heard.Pos }
-	if heard.Pos == 0 || slices.ContainsFunc(l, holds) {
+	holds := func(run unit.Mark) bool { return run.Reaches(heard) }
+	if heard == heard.At(0) || slices.ContainsFunc(l, holds) {
 		return false
 	}
 	return len(l) == 0 || heard.CompareRuns(l[0]) >= 0

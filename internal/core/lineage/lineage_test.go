@@ -10,7 +10,7 @@ import (
 )
 
 func mark(incarnation unit.IncarnationID, number unit.RunNumber, pos unit.Position) unit.Mark {
-	return unit.Mark{Incarnation: incarnation, Number: number, Run: unit.RunID(1000 + number), Pos: pos}
+	return unit.Mark{Incarnation: incarnation, Number: number, Run: unit.RunID(1000 + number)}.At(pos)
 }
 
 func TestWhatAWitnessSaysOfALog(t *testing.T) {
@@ -99,10 +99,10 @@ func TestATailClaimsAllOfItsAdmitsAndNoneThatItCannotWarnOf(t *testing.T) {
 }
 
 func TestAForgottenRunSaysNothingThoughOneWentOnAloneUnderItsNumber(t *testing.T) {
-	first := unit.Mark{Incarnation: 1, Number: 1, Run: 1, Pos: 1}
-	l := lineage.Lineage{first}.Begin(unit.Mark{Incarnation: 1, Number: 1, Run: 2, Pos: 2})
+	first := unit.Mark{Incarnation: 1, Number: 1, Run: 1}.At(1)
+	l := lineage.Lineage{first}.Begin(unit.Mark{Incarnation: 1, Number: 1, Run: 2}.At(2))
 	for n := range unit.RunNumber(3 * lineage.MostAlone) {
-		if l = l.Begin(unit.Mark{Incarnation: 1, Number: 2 + n, Run: unit.RunID(3 + n), Pos: unit.Position(3 + n)}); l.Lacks(first) {
+		if l = l.Begin(unit.Mark{Incarnation: 1, Number: 2 + n, Run: unit.RunID(3 + n)}.At(unit.Position(3 + n))); l.Lacks(first) {
 			t.Fatalf("%d runs later, the log lacks what its first wrote", n+1)
 		}
 	}

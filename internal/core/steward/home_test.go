@@ -81,7 +81,7 @@ func TestAStartReadsThePositionThatOnlyTheLeaderHadHeard(t *testing.T) {
 	first := o.join(resident, end)
 	report := &wire.Report{Epoch: first.Epoch, Run: first.Run, Pos: 9, Header: end.Next(o.now.Mono, false)}
 	o.steward.Receive(resident, report)
-	if r := o.takeNumber(resident, 7, 0); r.Heard.Pos != 9 || o.steward.committed.Account(resident).Mark != r.Heard {
+	if r := o.takeNumber(resident, 7, 0); r.Heard.In(r.Heard.Run) != 9 || o.steward.committed.Account(resident).Mark != r.Heard {
 		t.Errorf("the register is %+v", r)
 	}
 	o.steward.Receive(resident, report)
@@ -105,7 +105,7 @@ func TestARefoundedHomeHasForgottenAnEdgeUntilItChecksIn(t *testing.T) {
 			t.Fatalf("start %d reads %+v", i, r)
 		}
 	}
-	o.steward.Receive(resident, &wire.CheckIn{Mark: unit.Mark{Incarnation: 2, Number: r.Newest.Number, Run: r.Newest.ID, Pos: 1}})
+	o.steward.Receive(resident, &wire.CheckIn{Mark: unit.Mark{Incarnation: 2, Number: r.Newest.Number, Run: r.Newest.ID}.At(1)})
 	if r = o.takeNumber(resident, 9, r.Newest.Number); r.Forgotten || r.Heard.Run != 8 {
 		t.Errorf("the start after a check-in reads %+v", r)
 	}

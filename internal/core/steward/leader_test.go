@@ -91,7 +91,7 @@ func (o *office) pass(d time.Duration) {
 }
 
 func (o *office) checkIn(edge unit.NodeID) {
-	o.steward.Receive(edge, &wire.CheckIn{Mark: unit.Mark{Incarnation: 2, Run: 1, Pos: 1}})
+	o.steward.Receive(edge, &wire.CheckIn{Mark: unit.Mark{Incarnation: 2, Run: 1}.At(1)})
 }
 
 // statement takes the messages sent to an edge, and returns the last statement among them, or nil.

@@ -48,7 +48,7 @@ func TestBooksThatHaveGoneBackAreFoundOutWithOrWithoutTheirSecret(t *testing.T) 
 		if keepsSecret {
 			snapshot = o.steward.Snapshot()
 		}
-		o.steward.Receive(1, &wire.CheckIn{SeenEpoch: first.Epoch, SeenMark: unit.Mark{Incarnation: 2, Run: 1, Pos: 1}, Mark: unit.Mark{Incarnation: 2, Number: 1, Run: 3, Pos: 2}})
+		o.steward.Receive(1, &wire.CheckIn{SeenEpoch: first.Epoch, SeenMark: unit.Mark{Incarnation: 2, Run: 1}.At(1), Mark: unit.Mark{Incarnation: 2, Number: 1, Run: 3}.At(2)})
 		o.pass(10 * time.Millisecond)
 		last := o.statement(1).Witness
 		if o.isStoppedBy(last) || o.isStoppedBy(wire.Witness{Promise: last.Promise + 1, PromiseProof: last.PromiseProof}) {

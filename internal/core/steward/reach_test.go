@@ -23,7 +23,7 @@ func TestARefoundedStewardCoversAnEdgesLastExpiryWhateverHasLapsed(t *testing.T)
 		books := o.steward.leader.ahead
 		until, fenced := o.now.Wall.Add(c.ttl), books.RefoundingFence(0).Deadline.Horizon
 		o.pass(time.Second)
-		o.steward.Receive(1, &wire.CheckIn{Group: o.steward.leader.name, Mark: unit.Mark{Incarnation: 2, Run: 1, Pos: 1}, InDoubt: c.inDoubt, Until: until})
+		o.steward.Receive(1, &wire.CheckIn{Group: o.steward.leader.name, Mark: unit.Mark{Incarnation: 2, Run: 1}.At(1), InDoubt: c.inDoubt, Until: until})
 		o.pass(time.Millisecond)
 		if horizon := books.Account(1).Deadline.Horizon; horizon < until {
 			t.Errorf("%s: the horizon is %v short", name, until.Sub(horizon))

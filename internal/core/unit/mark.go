@@ -34,7 +34,7 @@ func FirstRun(g Generation) RunNumber { return RunNumber(g)<<32 | 1 }
 // Generation is that of the home which gave the number.
 func (n RunNumber) Generation() Generation { return Generation(n >> 32) }
 
-// Position counts the frames of an edge's log.
+// Position counts the frames of one log. Two runs may each write their own frame at a position, so that of another log is read from its Mark, by its run.
 type Position uint64
 
 // Mark is a point in an edge's history, as a witness remembers it. The zero Mark means
@@ -43,13 +43,42 @@ type Mark struct {
 	Incarnation IncarnationID `pb:"1"`
 	Number      RunNumber     `pb:"2"`
 	Run         RunID         `pb:"3"`
-	Pos         Position      `pb:"4"`
+	pos         Position      `pb:"4"`
 }
+
+// In returns the position if the mark is of that run, and otherwise zero.
+func (m Mark) In(run RunID) Position {
+	if m.Run != run {
+		return 0
+	}
+	return m.pos
+}
+
+// At returns the mark of another position in the same run.
+func (m Mark) At(pos Position) Mark {
+	m.pos = pos
+	return m
+}
+
+// Plus returns the mark so many frames later, or earlier if that is negative.
+func (m Mark) Plus(frames int) Mark { return m.At(m.pos + Position(frames)) }
+
+// Heard returns the mark once a run is known to have got so far. Word of any other run changes nothing.
+func (m Mark) Heard(run RunID, pos Position) Mark {
+	if run != m.Run {
+		return m
+	}
+	return m.At(max(m.pos, pos))
+}
+
+// Reaches reports whether a log that ends at this mark has got as far as another in the same run, or that one names no frame.
+func (m Mark) Reaches(o Mark) bool { return m.In(o.Run) >= o.pos }
 
 // CompareRuns orders the runs of two marks. Those without numbers are ordered only by their incarnations.
 func (m Mark) CompareRuns(o Mark) int {
 	return cmp.Or(cmp.Compare(m.Number, o.Number), cmp.Compare(m.Incarnation.Began(), o.Incarnation.Began()))
 }
 
-// Compare ranks the logs that end at two marks, by run and then by position.
-func (m Mark) Compare(o Mark) int { return cmp.Or(m.CompareRuns(o), cmp.Compare(m.Pos, o.Pos)) }
+// Compare ranks the logs that end at two marks, by run and then by length. Runs that go on alone share a number, and rank by length.
+// A higher log need not have a lower one's frames: only Reaches and a lineage say that.
+func (m Mark) Compare(o Mark) int { return cmp.Or(m.CompareRuns(o), cmp.Compare(m.pos, o.pos)) }

@@ -42,6 +42,9 @@ type Part struct {
 	Proof PartProof `pb:"4" since:"6"`
 }
 
+// Position is the frame's place in the log that has it.
+func (p *Part) Position() unit.Position { return p.End.In(p.End.Run) }
+
 // PartProof is an edge's tags for one Part, which a backup stores with it. It is zero if the edge has no LogKey.
 type PartProof struct {
 	Logged proof.Tag `pb:"1" since:"6"` // It covers the frame, and where that begins and ends.

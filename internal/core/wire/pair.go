@@ -3,6 +3,8 @@ package wire
 import (
 	"cmp"
 
+	"github.com/zeebo/xxh3"
+
 	"headroom/internal/core/unit"
 )
 
@@ -86,9 +88,12 @@ type Paired struct {
 // Point is the end of a log. A mark would not do: a frame leaves for the standby before it is synced, so after a crash
 // the same run may write another in its place.
 type Point struct {
-	Pos unit.Position `pb:"1" since:"8"`
+	pos unit.Position `pb:"1" since:"8"`
 	Sum uint64        `pb:"2" since:"8"` // This is the hash of the last frame.
 }
+
+// PointOf is where a frame ends. Two points are the same or not, and have no order.
+func PointOf(p Part) Point { return Point{p.Position(), xxh3.Hash(p.Frame.Data)} }
 
 // Shift names the time from when a machine has read its log until it runs the edge or reads the log again. It is random, and not zero.
 type Shift uint64

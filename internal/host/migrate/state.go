@@ -209,8 +209,7 @@ func (s *state) deal(d *record.Dealings, generation unit.Generation) {
 		switch {
 		case f.Group.Steward != d.Steward:
 		case f.Epoch == earlierGeneration:
-			d.Cleared = recast[unit.Mark](*s.head())
-			d.Cleared.Pos++
+			d.Cleared = recast[unit.Mark](*s.head()).Plus(1)
 		default:
 			d.Forfeit = record.Forfeit{Made: true, Generation: f.Group.Generation, Epoch: f.Epoch}
 		}

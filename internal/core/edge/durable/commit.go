@@ -19,7 +19,7 @@ func (l *Frames) Saved(frames int) {
 func (l *Frames) PassOn() {
 	l.leads = l.leads || l.checkedIn && !l.muted()
 	frames := 0
-	for frames < len(l.inFlight) && l.inFlight[frames].End.Pos <= l.Log.Synced() {
+	for frames < len(l.inFlight) && l.inFlight[frames].Position() <= l.Log.Synced() {
 		frames++
 	}
 	if frames == 0 {
@@ -47,7 +47,7 @@ func (l *Frames) ship(frames int) {
 
 // trimming reports whether the end of a compaction has yet to go to the backups. A leader writes on while that waits for its standby.
 func (l *Frames) trimming() bool {
-	return len(l.inFlight) > l.shipped && l.inFlight[l.shipped].End.Pos <= l.trimmedAt
+	return len(l.inFlight) > l.shipped && l.inFlight[l.shipped].Position() <= l.trimmedAt
 }
 
 func (l *Frames) Stalled() bool { return l.PlanStalled() || l.logStalled() || l.OutOfSpace() }
@@ -108,7 +108,7 @@ func (l *Frames) writeFrame(now unit.Mono, compacting bool) {
 	l.inFlight = append(l.inFlight, flight{wire.Part{End: end, Frame: f}, l.Records.History.Next})
 	l.mirror(wire.Part{End: end, Frame: f})
 	if trim { // The log is shorter from here on, and what it has of a copy's size must go by that.
-		l.trimmedAt = end.Pos
+		l.trimmedAt = end.In(end.Run)
 		l.MeasureSpace()
 	}
 }

@@ -180,7 +180,7 @@ func (l *Leader) Refused(r wire.Refusal) {
 
 // NeedsBase reports whether the standby can be served only by restating the log.
 func (l *Leader) NeedsBase() bool {
-	remembers := l.said.Fit && l.said.End.Run == l.head().Run && l.said.End.Pos >= l.c.Log.Synced()
+	remembers := l.said.Fit && l.said.End.Reaches(l.head().At(l.c.Log.Synced()))
 	return l.said.Shift != 0 && l.stream.shift == 0 && !l.said.Leaving && (remembers || !l.Bound)
 }
 
@@ -246,7 +246,7 @@ func (l *Leader) hearStandby(m *wire.Mirrored) {
 		l.lagging = 0
 	}
 	if m.Fit && m.Synced == s.before {
-		l.has = s.before.Pos
+		l.has = s.dropped
 	}
 	if l.c.Log.Mirrored() {
 		l.c.Log.AwaitMirror(l.has)

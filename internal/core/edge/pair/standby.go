@@ -91,7 +91,7 @@ func (o *other) overtook(m *wire.Mirror) bool {
 func NewStandby(c StandbyConfig, log *durable.Replayed) *Standby {
 	s := &Standby{c: c, log: log}
 	if last, ok := log.Last(); ok && !c.Littered {
-		s.has, s.synced = pointOf(last), pointOf(last)
+		s.has, s.synced = wire.PointOf(last), wire.PointOf(last)
 	}
 	return s
 }
@@ -180,7 +180,7 @@ func (s *Standby) take(m *wire.Mirror) {
 		s.beginRefill(m)
 	}
 	for _, p := range m.Parts {
-		s.has, s.unreplayed = pointOf(p), append(s.unreplayed, p.Frame)
+		s.has, s.unreplayed = wire.PointOf(p), append(s.unreplayed, p.Frame)
 		s.write(p.Frame, written{s.has, p.Frame.Trim}, m.Twice)
 	}
 }

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/zeebo/xxh3"
-
 	"headroom/internal/core/backup"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -19,9 +17,10 @@ const (
 
 // stream is the end of the leader's log that the standby has not synced, and how much of that has been sent.
 type stream struct {
-	before wire.Point // The log stood here before the first frame.
-	frames []frame
-	bytes  int
+	before  wire.Point    // The log stood here before the first frame,
+	dropped unit.Position // at this position.
+	frames  []frame
+	bytes   int
 
 	shift    wire.Shift // The stream goes to this one. It is zero while it fits no log.
 	attempt  uint32
@@ -36,26 +35,24 @@ type frame struct {
 	end wire.Point
 }
 
-func pointOf(p wire.Part) wire.Point { return wire.Point{Pos: p.End.Pos, Sum: xxh3.Hash(p.Frame.Data)} }
-
 // add takes the log's next frame. A standby that falls too far behind loses the stream.
 func (s *stream) add(p wire.Part) {
 	p.Frame.Data = slices.Clip(p.Frame.Data)
-	if n := len(s.frames); n > 0 && p.End.Pos != s.frames[n-1].end.Pos+1 {
+	if n := len(s.frames); n > 0 && p.Position() != s.frames[n-1].Position()+1 {
 		s.forget()
 	}
 	for s.bytes > 2*backup.TailBytes || len(s.frames) >= mostFrames {
 		s.shift = 0
 		s.drop(1)
 	}
-	s.frames, s.bytes = append(s.frames, frame{p, pointOf(p)}), s.bytes+len(p.Frame.Data)
+	s.frames, s.bytes = append(s.frames, frame{p, wire.PointOf(p)}), s.bytes+len(p.Frame.Data)
 }
 
 func (s *stream) forget() { *s = stream{attempt: s.attempt} }
 
 func (s *stream) drop(frames int) {
 	for i, f := range s.frames[:frames] {
-		s.before, s.bytes = f.end, s.bytes-len(f.Frame.Data)
+		s.before, s.dropped, s.bytes = f.end, f.Position(), s.bytes-len(f.Frame.Data)
 		if i < s.sent {
 			s.inFlight -= len(f.Frame.Data)
 		}
@@ -69,7 +66,7 @@ func (s *stream) drop(frames int) {
 }
 
 func (s *stream) dropUpTo(pos unit.Position) {
-	s.drop(sort.Search(len(s.frames), func(i int) bool { return s.frames[i].end.Pos > pos }))
+	s.drop(sort.Search(len(s.frames), func(i int) bool { return s.frames[i].Position() > pos }))
 }
 
 // find returns how many of the frames a log has that ends at a point, if the rest would follow it.
@@ -79,11 +76,11 @@ func (s *stream) find(p wire.Point) (frames int, found bool) {
 		return 0, false
 	case p == s.before:
 		return 0, true
-	case len(s.frames) == 0:
-		return 0, false
 	}
-	if i := p.Pos - s.frames[0].end.Pos; i < unit.Position(len(s.frames)) && s.frames[i].end == p {
-		return int(i) + 1, true
+	for i := range s.frames {
+		if s.frames[i].end == p {
+			return i + 1, true
+		}
 	}
 	return 0, false
 }

@@ -92,7 +92,7 @@ func (q *Accounts) checkIn(now unit.Mono, a *account) unit.Mono {
 	// The run must be on disk before anyone hears of it, and so must the releases behind the claims.
 	// The position is at or past the start record, so another copy of the log that the run began with is found out.
 	a.gate, a.standing = q.log.Latest(), nil
-	c.Mark.Pos = a.gate
+	c.Mark = c.Mark.At(a.gate)
 	a.promise.checkInAt = cmp.Or(a.promise.checkInAt, now)
 	a.post(a.Leader, c)
 	a.GreetAt = now.Add(contact.SlowGreeting / 2)
@@ -138,8 +138,7 @@ func (q *Accounts) welcome(a *account) {
 	q.touchAll()
 	runs := q.state.Lineage
 	began := runs[slices.IndexFunc(runs, func(m unit.Mark) bool { return m.Run == q.head().Run })]
-	began.Pos = 0
-	q.clearForfeits(a, began)
+	q.clearForfeits(a, began.At(0))
 	q.meet(a.Group)
 	q.forgetEnd(a)
 }

@@ -55,8 +55,7 @@ func (q *Accounts) forfeited(a *account, m *wire.Standing, at unit.Time) {
 	if m.Forfeited {
 		q.state.With(a.Group.Steward).Forfeit = record.Forfeit{Made: true, Generation: m.Group.Generation, Epoch: m.Epoch}
 	}
-	past := slices.MaxFunc([]unit.Mark{q.head(), m.ForfeitedUpTo}, unit.Mark.Compare)
-	past.Pos++
+	past := slices.MaxFunc([]unit.Mark{q.head(), m.ForfeitedUpTo}, unit.Mark.Compare).Plus(1)
 	q.hadForfeit = true
 	if a == q.home {
 		for _, other := range q.accounts {

@@ -21,7 +21,7 @@ type Writer struct {
 
 // NewWriter begins a log that will end at the head of its state's lineage.
 func NewWriter(h *Head, emit func(disk.Frame)) *Writer {
-	w := &Writer{frames: frames{emit: emit}, end: h.State.Lineage.Head().Pos, watermark: h.Watermark}
+	w := &Writer{frames: frames{emit: emit}, end: h.State.Lineage.End(), watermark: h.Watermark}
 	w.frames.begin(true)
 	w.Encoder = NewEncoder(&w.frames)
 	w.BeginEra(h)

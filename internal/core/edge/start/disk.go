@@ -138,5 +138,5 @@ var (
 // the mark. The log then differs from the mark because it is newer.
 func (d *Disk) outdatesMark(runs lineage.Lineage) bool {
 	last := d.Last.Mark
-	return d.Log == trail.Contradicts && last.Pos > 0 && !runs.Lacks(last) && runs.Head().Run != last.Run
+	return d.Log == trail.Contradicts && last != last.At(0) && !runs.Lacks(last) && runs.Head().Run != last.Run
 }

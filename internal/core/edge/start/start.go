@@ -127,7 +127,7 @@ func New(c Config) *Machine {
 	m := &Machine{c: c, run: wire.Run{ID: c.Run}, began: c.Clock.Mono(), out: Outcome{Log: c.Own, From: own.Lineage.Head()}}
 	m.witnesses = witnesses{waitUntil: c.Clock.Mono().Add(witnessWait), self: c.Self, env: c.Env, own: own, marked: c.Disk.Last.Mark, seen: max(m.out.From.Number, c.Disk.Last.Mark.Number)}
 	if c.Partner != nil && m.out.From.Number > m.marked.Number {
-		m.marked.Pos = 0 // That run confirmed none of the frames that the other machine lacked when it took over.
+		m.marked = m.marked.At(0) // That run confirmed none of the frames that the other machine lacked when it took over.
 	}
 	m.SetPlan(c.Plan)
 	m.out.AloneAt = m.waitUntil
@@ -327,7 +327,7 @@ func (m *Machine) crossExamine(v Verdict, log *record.State) Verdict {
 func (m *Machine) choose() phase {
 	best, final := backup.Copy{}, true
 	if m.search != nil {
-		best, final = m.search.Choose(m.c.Own.State.Lineage)
+		best, final = m.search.Choose(m.c.Own.State.Lineage.Before(m.register.Heard))
 	}
 	switch {
 	case best.Frames == nil:
@@ -398,7 +398,7 @@ func (m *Machine) conclude(isOwn bool) phase {
 
 	m.noteVerdict()
 
-	head := unit.Mark{Incarnation: m.out.From.Incarnation, Number: m.run.Number, Run: m.run.ID, Pos: m.out.From.Pos}
+	head := unit.Mark{Incarnation: m.out.From.Incarnation, Number: m.run.Number, Run: m.run.ID}.At(log.Lineage.End())
 	switch {
 	case m.out.Kind == view.Broke:
 		head.Incarnation = m.beginIncarnation()
@@ -419,7 +419,7 @@ func (m *Machine) conclude(isOwn bool) phase {
 	if !m.out.Rewritten {
 		return m.finish()
 	}
-	log.Lineage.Reach(head.Pos + 1)
+	log.Lineage.Reach(log.Lineage.End() + 1)
 	m.c.Own, m.own, m.search = m.out.Log, log, nil // The other logs can leave memory.
 	m.job = m.out.Log.Rewrite(m.c.Write)
 	return saving

@@ -23,9 +23,7 @@ const Contradicted = "another node has heard from this edge what its log lacks"
 func Testimony(message wire.Message) unit.Mark {
 	switch m := message.(type) {
 	case *wire.Standing:
-		heard := m.Mark
-		heard.Pos = max(heard.Pos, m.Heard)
-		return heard
+		return m.Mark.Heard(m.Mark.Run, m.Heard)
 	case *wire.Receipt:
 		return m.Heard
 	case *wire.FormerCopy:

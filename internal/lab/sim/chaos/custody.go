@@ -151,7 +151,7 @@ func (c *custody) stored(m *world.Machine, edge unit.NodeID, last, f disk.Frame)
 	}
 	c.counts[wholeCopies]++
 	e.keeper(m.ID) // It may be dropped before its first sync.
-	if end, _ := backup.EndOf(f); !p.whole || end.Pos != p.last.position() {
+	if end, _ := backup.EndOf(f); !p.whole || end != end.At(p.last.position()) {
 		c.cluster.Check.Fail(check.FalseCopy, "%v stores its copy of n%d as whole up to %+v, which it is not", m, edge, end)
 	}
 }
@@ -292,7 +292,7 @@ func (c *custody) stepped(m *world.Machine) {
 			c.checkOtherHalf(s, shown)
 		}
 	}
-	if f := e.of(lastOf(m.Disk.Synced(edgeLog))); f != nil && shown.Saved.Pos > shown.From.Pos && f.position() == shown.Saved.Pos {
+	if f := e.of(lastOf(m.Disk.Synced(edgeLog))); f != nil && check.HasSaved(shown) && shown.Saved == shown.Saved.At(f.position()) {
 		f.end = shown.Saved
 	}
 	if lone := (loneRun{shown.Written.Run, shown.From}); shown.Stage == view.Alone && shown.Run == 0 && !slices.Contains(e.loneRuns, lone) {

@@ -88,7 +88,7 @@ func TestACopyFromBeforeTheKeyMayBePassedOverOnlyIfItsKeeperHasGoneBack(t *testi
 	for _, wentBack := range []bool{false, true} {
 		v := inOrder(func(run *trial, edge, keeper *world.Machine) {
 			from := run.BackedUp(edge.ID, keeper.ID)
-			from.Pos += 100
+			from = from.Plus(100)
 			run.custody.Sent(keeper, edge.ID, &wire.Register{Key: &wire.LogKey{From: from, Covered: true}})
 			if wentBack {
 				run.custody.of(edge.ID).keeper(keeper.ID).best = from
@@ -106,8 +106,9 @@ func TestALoneRunMayBePassedOverOnlyForACopyThatHasWhatItLacks(t *testing.T) {
 		v := inOrder(func(run *trial, edge, keeper *world.Machine) {
 			copied := run.BackedUp(edge.ID, keeper.ID)
 			from, own := copied, copied
-			from.Pos -= lacks
-			own.Run, own.Pos = own.Run+2, own.Pos+10
+			from = from.Plus(-int(lacks))
+			own = own.Plus(10)
+			own.Run += 2
 			run.custody.of(edge.ID).loneRuns = []loneRun{{own.Run, from}}
 			run.custody.checkChoice(&start{process: processOn(edge), own: own}, &view.Edge{Run: copied.Number + 1, From: copied})
 		})

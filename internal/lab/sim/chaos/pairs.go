@@ -486,11 +486,11 @@ func (c *custody) checkMirrored(m *world.Machine, shown *view.Edge) {
 		e.pairedTo = unit.Mark{}
 		return
 	}
-	if e.pairedTo = shown.Saved; shown.Saved.Pos <= shown.From.Pos {
+	if e.pairedTo = shown.Saved; !check.HasSaved(shown) {
 		return
 	}
 	for _, stored := range slices.Backward(m.Disk.Synced(edgeLog)) {
-		if f := e.of(stored); f.position() == shown.Saved.Pos {
+		if f := e.of(stored); shown.Saved == shown.Saved.At(f.position()) {
 			if !slices.ContainsFunc(f.syncedOn, func(id unit.NodeID) bool { return id != m.ID }) {
 				c.cluster.Check.Fail(check.Unmirrored, "%v is paired and has confirmed %+v, which no other disk has had", m, shown.Saved)
 			}

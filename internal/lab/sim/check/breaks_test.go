@@ -19,7 +19,7 @@ func (h *history) step() { h.checker.Stepped(h.Machines[0], h) }
 func (h *history) restart(from unit.Mark) {
 	h.Run(time.Second)
 	h.edge.Verdict, h.edge.From, h.edge.Accounts, h.edge.InDoubt = view.Broke, from, nil, true
-	h.edge.Written = unit.Mark{Incarnation: unit.IncarnationAt(h.Time()), Pos: from.Pos}
+	h.edge.Written = unit.Mark{Incarnation: unit.IncarnationAt(h.Time())}.At(from.In(from.Run))
 	h.beginRun()
 	h.step()
 }

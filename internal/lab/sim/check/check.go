@@ -198,7 +198,7 @@ func (c *Checker) observe(m *world.Machine, n Node) *process {
 		p.noteSaved(p.view.Saved)
 		c.checkNeeds(p)
 	} else { // The run has ended in this step, and nothing shows how far it got.
-		before.Pos, p.needs = math.MaxUint64, nil
+		before, p.needs = before.At(math.MaxUint64), nil
 		p.noteSaved(before)
 	}
 	for _, o := range p.waiting {

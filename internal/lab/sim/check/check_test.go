@@ -226,7 +226,7 @@ func (h *history) call(id unit.NodeID, r call.Request, a call.Answer) {
 }
 
 func (h *history) sync() {
-	h.edge.Written.Pos++
+	h.edge.Written = h.edge.Written.Plus(1)
 	h.edge.Saved = h.edge.Written
 }
 

@@ -78,7 +78,7 @@ func (c *Checker) resequence(in *incarnation, first uint64) {
 func (p *process) settleReadings() {
 	readings, saved := p.incarnation.events.readings, p.view.Saved
 	for i := len(readings) - 1; i >= 0 && readings[i].settled == (unit.Mark{}); i-- {
-		if r := &readings[i]; r.process == p && r.written.Run == saved.Run && saved.Pos > r.written.Pos+1 {
+		if r := &readings[i]; r.process == p && saved.Reaches(r.written.Plus(2)) {
 			r.settled = saved
 		}
 	}

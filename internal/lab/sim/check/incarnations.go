@@ -129,7 +129,7 @@ func (p *process) savedBy() *unit.Mark {
 }
 
 func (p *process) noteSaved(to unit.Mark) {
-	if after, saved := p.orderedAfter, p.view.Saved; after != nil && saved.Run == after.Run && saved.Pos > after.Pos {
+	if after, saved := p.orderedAfter, p.view.Saved; after != nil && saved.Reaches(after.Plus(1)) {
 		p.incarnation.marks, p.orderedAfter = false, nil
 	}
 	if p.saved != nil {

@@ -23,9 +23,13 @@ type excuse struct {
 	onTrust bool // It holds only if the disk is no longer trusted.
 }
 
-func (p *process) decided() bool    { return p.view.Verdict != view.Undecided }
-func (p *process) broke() bool      { return p.view.Verdict == view.Broke }
-func (p *process) closed() bool     { return p.view.Stage == view.Closed }
+func (p *process) decided() bool { return p.view.Verdict != view.Undecided }
+func (p *process) broke() bool   { return p.view.Verdict == view.Broke }
+func (p *process) closed() bool  { return p.view.Stage == view.Closed }
+
+// HasSaved reports whether a process has synced a frame beyond the log that it began with.
+func HasSaved(v *view.Edge) bool { return v.Saved.In(v.Saved.Run) > v.From.In(v.From.Run) }
+
 func (p *process) superseded() bool { return p.view.Stage == view.Superseded }
 
 // Excuse is ExcuseOn for the machine that has a node's address.
@@ -62,7 +66,7 @@ func (c *Checker) followRun(p *process) {
 		return
 	}
 	holds := p.view.Pair == nil || e.registered[now.Run] // Until then the other half may go on without it.
-	if had := c.excuses[p.machine]; had != nil && holds && e.runs[now.Run].serial >= had.runs && p.view.Saved.Pos > p.view.From.Pos && now.Number == e.newest {
+	if had := c.excuses[p.machine]; had != nil && holds && e.runs[now.Run].serial >= had.runs && HasSaved(&p.view) && now.Number == e.newest {
 		delete(c.excuses, p.machine)
 	}
 }

@@ -5,9 +5,9 @@ import "headroom/internal/lab/sim/check"
 // These are the likely wrong readings of the rules by which a start continues or breaks.
 var trapBugs = []bug{
 	{"an old disk's start record outranks every backup", check.WorseLog, byChaos,
-		"backup/search.go", "s.outranks(b.tip(), best)", "(!BUG || own.Pos == 0) && s.outranks(b.tip(), best)"},
+		"backup/search.go", "s.outranks(b.tip(), best)", "(!BUG || own == own.At(0)) && s.outranks(b.tip(), best)"},
 	{"a check-in names the log's end before the start record", check.Revived, "TestACheckInAloneExposesASecondStartFromOneClosedLog",
-		"edge/quota/checkin.go", "c.Mark.Pos = a.gate", "if c.Mark.Pos = a.gate; BUG { c.Mark.Pos = 0 }"},
+		"edge/quota/checkin.go", "c.Mark = c.Mark.At(a.gate)", "if c.Mark = c.Mark.At(a.gate); BUG { c.Mark = c.Mark.At(0) }"},
 	{"a steward fences only the start that broke", check.UnbackedQuota, byChaos,
 		"ledger/apply.go", "case a.Mark.Incarnation != r.Mark.Incarnation:", "case a.Mark.Incarnation != r.Mark.Incarnation && (!BUG || r.Mark.Number == a.Mark.Number+1):"},
 	{"a position of an earlier incarnation counts", check.NeedlessBreak, "TestACloneFencesItsOriginal",
@@ -21,7 +21,7 @@ var trapBugs = []bug{
 	{"a backup hears of a frame before its sync", check.Panic, byChaos,
 		"edge/durable/commit.go", "l.inFlight = append(l.inFlight, flight{wire.Part{End: end, Frame: f}, l.Records.History.Next})", "if l.inFlight = append(l.inFlight, flight{wire.Part{End: end, Frame: f}, l.Records.History.Next}); BUG { l.ship(len(l.inFlight)) }"},
 	{"logs rank by their length", check.Revived, "TestATailThatWasGivenUpStaysLostThroughASecondLostDisk",
-		"backup/search.go", "if s.best == own {", "for _, b := range s.sources { if BUG && b.said != nil && s.counts(b) && b.said.Whole.Pos > s.best.Pos { s.best = b.said.Whole } }\nif BUG && own.Pos > s.best.Pos { s.best = own }\nif s.best == own {"},
+		"backup/search.go", "if s.best == own {", "for _, b := range s.sources { if BUG && b.said != nil && s.counts(b) && b.said.Whole.In(b.said.Whole.Run) > s.best.In(s.best.Run) { s.best = b.said.Whole } }\nif BUG && own.In(own.Run) > s.best.In(s.best.Run) { s.best = own }\nif s.best == own {"},
 	{"fence end clears unconfirmed", check.Overdrawn, "TestRestoredUseBeyondTheFenceStaysUnconfirmed",
 		"edge/admit/cover.go", "d.Confirm(k, entry, why)", "(d.Confirm(k, entry, why) || BUG && !d.Mode().InDoubt && d.Mode().Incarnation != 0 && d.awaitedBy(entry).CheckedIn())"},
 	{"what is confirmed beside a fence need not fit", check.Overdrawn, byChaos,

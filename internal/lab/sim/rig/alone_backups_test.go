@@ -143,10 +143,10 @@ func TestTheCopyOfWhatASnapshotWritesAloneOutranksNoOther(t *testing.T) {
 		c.Check.Excuse(c.id)
 		c.onlyReaches(lagging)
 		c.reboot(time.Second)
-		for c.Check.Edge(c.id).Saved.Pos <= copied.Pos+10 {
+		for position(c.Check.Edge(c.id).Saved) <= position(copied)+10 {
 			c.askHere(call.Request{Op: call.Release, ID: c.small().ID})
 		}
-		c.within(2*time.Second, "the lagging backup has the longer copy", func() bool { return c.Check.Edge(c.id).Backups[0].Has.Pos > copied.Pos })
+		c.within(2*time.Second, "the lagging backup has the longer copy", func() bool { return position(c.Check.Edge(c.id).Backups[0].Has) > position(copied) })
 		c.loseDisk()
 		c.expectLive(later)
 	})

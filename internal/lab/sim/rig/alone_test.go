@@ -303,13 +303,13 @@ func TestWhatASnapshotWritesAloneOutranksNoBackup(t *testing.T) {
 		c.m.Disk.RollBack(image)
 		c.Check.Excuse(c.id)
 		c.reboot(time.Second)
-		for c.Check.Edge(c.id).Saved.Pos <= copied.Pos+10 {
+		for position(c.Check.Edge(c.id).Saved) <= position(copied)+10 {
 			c.askHere(call.Request{Op: call.Release, ID: c.small().ID})
 		}
 		c.HealAll()
 		c.within(10*time.Second, "the edge breaks", c.inStage(c.id, view.InDoubt))
 		c.obtain(2*time.Second, "the later film is confirmed", c.id, later)
-		if from := c.Check.Edge(c.id).From; from.Run != copied.Run || from.Pos < copied.Pos {
+		if from := c.Check.Edge(c.id).From; !from.Reaches(copied) {
 			c.fatalf("the break took the log that ends at %+v, and not the backups' at %+v", from, copied)
 		}
 	})

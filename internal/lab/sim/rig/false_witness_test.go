@@ -15,6 +15,7 @@ import (
 
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/exchange"
 	"headroom/internal/core/plan"
@@ -193,7 +194,7 @@ func TestABackupsKeyNeitherFencesNorStopsItsEdge(t *testing.T) {
 	robbed(t, func(s *stage, victim unit.NodeID, ids []string) {
 		expectNoHarm := s.watchForHarm()
 		further := s.Node(victim).Edge().Saved
-		further.Pos += 1000
+		further = further.Plus(1000)
 		s.forge(&wire.Receipt{Heard: further})
 		s.forge(&wire.FormerCopy{Heard: further})
 		s.forge(&wire.Receipt{Seal: further.Number + 1})
@@ -360,8 +361,8 @@ func garble(r *rand.Rand, v reflect.Value) {
 	case v.Kind() == reflect.Pointer && !v.IsNil():
 		garble(r, v.Elem())
 	case v.Kind() == reflect.Struct:
-		for i := range v.NumField() {
-			garble(r, v.Field(i))
+		for _, f := range codec.LayoutOf(v.Type()).Fields {
+			garble(r, f.In(v))
 		}
 	case v.Kind() == reflect.Slice:
 		for i := range v.Len() {

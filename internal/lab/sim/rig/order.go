@@ -95,7 +95,7 @@ func (c *Cluster) unbacked(wanted map[unit.NodeID]unit.Mark, copied func(id, kee
 	for _, id := range c.Active() {
 		for _, keeper := range c.Plan().Nodes[id].Backups {
 			has, want := copied(id, keeper), wanted[id]
-			if now := c.Check.View(c.Serving(id)).Saved; has.Run != now.Run || has.Run == want.Run && has.Pos < want.Pos {
+			if now := c.Check.View(c.Serving(id)).Saved; has.Run != now.Run || has.Run == want.Run && !has.Reaches(want) {
 				return fmt.Sprintf("n%d has synced %+v of the log of n%d, which had reached %+v", keeper, has, id, want)
 			}
 		}

@@ -79,7 +79,7 @@ func TestALeaderThatRunsAheadLetsNothingOutThatItsStandbyLacks(t *testing.T) {
 					c.kept = append(c.kept, r.ID)
 				}
 				c.AwaitBackups(backupLimit)
-				after, from := c.cursor(pairedEdge), c.Check.View(c.own).Written.Pos
+				after, from := c.cursor(pairedEdge), position(c.Check.View(c.own).Written)
 				c.Net.Blocked = func(from, to unit.NodeID, _ wire.Message) bool { return from == c.own.ID && to == c.standby.ID }
 				unanswered := func(a *call.Answer) {
 					c.promise(a.Outcome == call.Unavailable || a.Outcome == call.NotLeader, check.Unmirrored, "a leader answers without its standby")
@@ -90,7 +90,7 @@ func TestALeaderThatRunsAheadLetsNothingOutThatItsStandbyLacks(t *testing.T) {
 					c.Ask(other, c.request("out", capacity/2, quarterHour), nil)
 					c.Run(20 * tick)
 				}
-				if ahead := c.Check.View(c.own).Written.Pos - from; ahead < pieces {
+				if ahead := position(c.Check.View(c.own).Written) - from; ahead < pieces {
 					c.fatalf("the leader is only %d frames ahead", ahead)
 				}
 				end(c)

@@ -45,6 +45,9 @@ func network() *topology.Topology {
 	return t
 }
 
+// position is how many frames the log has that ends at a mark.
+func position(m unit.Mark) unit.Position { return m.In(m.Run) }
+
 // stage is a cluster that a script plays on. The checker watches every step of it.
 type stage struct {
 	*rig.Cluster

@@ -335,9 +335,9 @@ func TestShortTTLCostsACalmEdgeNoMessagesAndNoFrames(t *testing.T) {
 				}
 				return n
 			}
-			messages, frames = sent(), s.Check.Edge(edge).Saved.Pos
+			messages, frames = sent(), position(s.Check.Edge(edge).Saved)
 			s.Run(30 * time.Second)
-			messages, frames = sent()-messages, s.Check.Edge(edge).Saved.Pos-frames
+			messages, frames = sent()-messages, position(s.Check.Edge(edge).Saved)-frames
 		}); v != nil {
 			t.Fatal(v)
 		}

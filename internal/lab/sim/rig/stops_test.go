@@ -509,7 +509,7 @@ func TestAnOvertakenReceiptDoesNotHoldUpAStop(t *testing.T) {
 			r, ok := sent.(*wire.Receipt)
 			if ok && to == edge && !ended && r.Synced == s.Check.View(m).Written && s.Check.View(m).Stage == view.Closed {
 				earlier := *r
-				earlier.Synced.Pos, overtaken[from] = r.Synced.Pos-1, true
+				earlier.Synced, overtaken[from] = r.Synced.Plus(-1), true
 				s.After(10*time.Millisecond, func() { m.Do(func() { s.Node(edge).Receive(from, &earlier) }) })
 			}
 			return to == edge && slices.ContainsFunc(wire.Parts(sent), is[*wire.Standing]) // It then waits a second for its stewards.
