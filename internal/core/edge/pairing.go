@@ -146,8 +146,8 @@ func (r *Runner) number() unit.RunNumber {
 func (r *Runner) showsTakeover(message wire.Message) bool {
 	named, tied := start.Testimony(message).Number, false
 	switch m := message.(type) {
-	case *wire.Standing: // A run that has gone on alone bears the number of the one before it.
-		tied = r.edge != nil && !r.edge.isRegistered() && r.edge.state.Lineage.Alone() == 0 && m.Newest.Ties(r.edge.run())
+	case *wire.Standing:
+		tied = r.awaitsCheckIn() && m.Newest.Ties(r.edge.run())
 	case *wire.Mirror:
 		named = m.Number
 	case *wire.Mirrored:
@@ -157,12 +157,21 @@ func (r *Runner) showsTakeover(message wire.Message) bool {
 	return paired && r.number() != 0 && (named > r.number() || tied)
 }
 
-// showsTwin reports whether the run that a process has made way for is on another machine with its own node's id.
+// showsTwin reports whether the run that has overtaken this process is on another machine with its own node's id.
 // The two would supersede each other for ever.
 func (r *Runner) showsTwin(message wire.Message) bool {
-	m, ok := message.(*wire.Register)
-	h := &r.half
-	return ok && r.edge == nil && h.number != 0 && m.Newest.Number > h.number && m.NewestOn.Has(r.self, r.machine) && !h.began(m.Newest.ID)
+	switch m := message.(type) {
+	case *wire.Register:
+		return r.edge == nil && r.half.number != 0 && m.Newest.Number > r.half.number && r.isTwins(m)
+	case *wire.Standing: // Home has given this run's number twice, and the other run has checked in first.
+		return !r.plan.HadStandby(r.self) && r.awaitsCheckIn() && r.edge.run().Ties(wire.Run{Number: m.Mark.Number, ID: m.Mark.Run})
+	}
+	return false
+}
+
+// awaitsCheckIn reports whether the run has a number of its own, and no more. One that has gone on alone bears that of the run before it.
+func (r *Runner) awaitsCheckIn() bool {
+	return r.edge != nil && !r.edge.isRegistered() && r.edge.state.Lineage.Alone() == 0
 }
 
 // owesLastAnswers reports whether a run that is handing over has yet to answer calls from before its close.

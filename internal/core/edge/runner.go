@@ -95,6 +95,7 @@ type Runner struct {
 
 	standby *pair.Standby // An edge with two machines has one beside any start, and in place of one while the other leads.
 	half    half
+	twin    twin
 
 	state   *record.State // It is that of the latest log.
 	readAt  unit.Mono     // The log is to be read then. It is Never unless that is wanted.
@@ -186,7 +187,7 @@ func (r *Runner) begin(own *durable.Replayed) {
 func (r *Runner) beginStart(own *durable.Replayed, d start.Disk) {
 	d.Secret = r.secretFor(own, d.Last)
 	r.starting = start.New(start.Config{
-		Self: r.self, Run: r.nextRun(), Machine: r.machine, Partner: r.partner(),
+		Self: r.self, Run: r.nextRun(), Machine: r.machine, Partner: r.partner(), Ground: r.ground,
 		Plan: r.plan, Env: r.env, Clock: r.clock, SilentSince: r.started, Pacer: r.pacer, Rand: r.rand, Disk: d, Own: own, Empty: r.pacedLog,
 		Write: func(f disk.Frame) {
 			if f.Trim {
@@ -314,6 +315,7 @@ func (r *Runner) replaying(frames []disk.Frame) work.Job {
 
 // Receive takes a message from a steward or a backup.
 func (r *Runner) Receive(from unit.NodeID, m wire.Message) {
+	r.suspectTwin(from, m)
 	switch e := r.edge; {
 	case r.showsTwin(m):
 		r.endForGood()

@@ -38,6 +38,8 @@ func (n *Node) heed(from unit.NodeID, m wire.Message) wire.Message {
 		allowed = m.Bar == wire.Bar{}
 	case *wire.Redirect:
 		allowed = p.HasAuthority(m.Leader)
+	case *wire.Alive:
+		allowed = m.Node == from || p.EdgeOf(from) == p.EdgeOf(n.self)
 	case *wire.Unreached:
 		allowed = m.Edge == from
 	case *wire.NewPlan:

@@ -4,45 +4,65 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
 
-// This file ends one of two processes that run as one steward machine. The replicas are safe without that, but the two would
-// take turns as the member. The only machine has no other to tell it, and goes by replica.Host.Overtaken.
+// This file ends one of two processes that run as one node. Logs and replicas are safe without that, but the two would
+// take turns as the node. The only steward machine has no other to tell it, and goes by replica.Host.Overtaken.
 
 const (
 	alivePeriod  = time.Second
+	oftenPeriod  = alivePeriod / 10
 	aliveHearers = 2
 	aliveFor     = 5 * alivePeriod // Older word of a twin is ignored, since that may have been stopped.
 )
 
-// twins is what a steward machine knows of the processes of others, and of its own.
+// twins is what a node knows of the processes of others, and of its own.
 type twins struct {
 	heard      map[unit.NodeID]wire.Alive
-	showAt     unit.Mono
+	shownAt    unit.Mono
 	supplanted bool
 }
 
-// showAlive tells the next few machines that this process runs, and returns when to do so again.
+// showAlive tells a few nodes that this process runs, and returns when to do so again.
 func (n *Node) showAlive() unit.Mono {
-	t, p, now := &n.twins, n.Plan(), n.clock.Mono()
-	if !p.Nodes[n.self].StewardMachine || n.host.Started() == 0 || !n.clock.Trusted() {
+	t, now, period := &n.twins, n.clock.Mono(), alivePeriod
+	if n.host.Started() == 0 || !n.clock.Trusted() {
 		return unit.Never
 	}
-	if now >= t.showAt {
-		t.showAt = now.Add(alivePeriod)
-		others := slices.DeleteFunc(p.Hosts(), func(id unit.NodeID) bool { return id == n.self })
-		next, _ := slices.BinarySearch(others, n.self)
-		for i := range min(aliveHearers, len(others)) {
-			n.env.Send(others[(next+i)%len(others)], n.alive())
+	if n.edge != nil && n.edge.ShowsOften() {
+		period = oftenPeriod
+	}
+	if t.shownAt == 0 || now >= t.shownAt.Add(period) {
+		hearers := n.twinHearers()
+		if len(hearers) == 0 && period == alivePeriod {
+			return unit.Never
+		}
+		t.shownAt = now
+		for _, id := range hearers {
+			n.env.Send(id, n.alive())
 		}
 	}
-	return t.showAt
+	return t.shownAt.Add(period)
+}
+
+// twinHearers are the next few machines, for a steward machine.
+func (n *Node) twinHearers() (hearers []unit.NodeID) {
+	if n.edge != nil {
+		return n.edge.TwinHearers(n.host.Came() >= plan.FirstFounding)
+	}
+	others := slices.DeleteFunc(n.Plan().Hosts(), func(id unit.NodeID) bool { return id == n.self })
+	next, _ := slices.BinarySearch(others, n.self)
+	for i := range min(aliveHearers, len(others)) {
+		hearers = append(hearers, others[(next+i)%len(others)])
+	}
+	return hearers
 }
 
 func (n *Node) alive() *wire.Alive {
-	return &wire.Alive{Node: n.self, Began: n.host.Started(), At: n.clock.Earliest(), Born: n.host.Born()}
+	return &wire.Alive{Node: n.self, Began: n.host.Started(), At: n.clock.Earliest(), Born: n.host.Came()}
 }
 
 // succeeds reports whether one process takes over from another. The newer disk does, since a replaced machine may boot at any time.
@@ -54,16 +74,33 @@ func succeeds(a, b *wire.Alive) bool {
 }
 
 func (n *Node) hearAlive(from unit.NodeID, m *wire.Alive) {
-	t, began := &n.twins, n.host.Started()
-	switch m.Node {
-	case n.self:
-		overlaps := m.At > began && n.clock.Now().Sub(m.At).Abs() < aliveFor
-		t.supplanted = t.supplanted || began != 0 && succeeds(m, n.alive()) && overlaps
-	case from:
-		if last := t.heard[from]; succeeds(&last, m) {
-			n.env.Send(from, &last)
-		}
-		t.heard[from] = *m
+	switch last := n.twins.heard[from]; {
+	case m.Node == n.self:
+		n.hearTwin(m)
+	case m.Node != from:
+	case succeeds(&last, m) && n.isRecent(&last):
+		n.env.Send(from, &last)
+	default:
+		n.twins.heard[from] = *m
+	}
+}
+
+func (n *Node) isRecent(m *wire.Alive) bool { return n.clock.Now().Sub(m.At).Abs() < aliveFor }
+
+// hearTwin ends this process only for one that has run beside it. An edge waits for that word, if the twin may yet give it.
+func (n *Node) hearTwin(m *wire.Alive) {
+	began := n.host.Started()
+	if began == 0 || !succeeds(m, n.alive()) || !n.isRecent(m) {
+		return
+	}
+	switch overlaps := m.At > began; {
+	case n.edge == nil:
+		n.twins.supplanted = n.twins.supplanted || overlaps
+	case overlaps:
+		n.edge.Supplant()
+	default:
+		n.twins.shownAt = n.clock.Mono().Add(2 * oftenPeriod) // No such word can come sooner, and each question draws the twin's messages here.
+		n.edge.AwaitTwin(m.At.Add(alivePeriod * 3 / 2).Sub(n.clock.Earliest()))
 	}
 }
 

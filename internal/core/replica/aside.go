@@ -31,6 +31,7 @@ func (h *Host) Aside() (ids []unit.StewardID) {
 
 // SetAside takes the news that this disk had gone back before the process started.
 func (h *Host) SetAside(why string) {
+	h.hosting.Came = h.Came()
 	h.forgetAge()
 	for _, s := range h.slots {
 		switch {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"headroom/internal/core/codec"
@@ -28,6 +29,9 @@ type Hosting struct {
 	Starts   uint64         `pb:"5"` // Each process counts one more.
 
 	Obeyed disk.Finding `pb:"6" since:"8"` // Every replica that was here at this declaration of a put-back is discarded.
+
+	// Came is what Born was before a witness found the disk out of date. That also befalls a machine which has been replaced, and makes it no newer.
+	Came unit.Time `pb:"7" since:"9"`
 }
 
 // Acquaintance is what a node knows of one generation of a steward.
@@ -85,6 +89,7 @@ func (h *Host) recoverHosting(c disk.Contents) error {
 		}
 	}
 	if wentBack {
+		s.Came = 0
 		h.forgetAge()
 	}
 	return nil
@@ -116,7 +121,11 @@ func (h *Host) writeHosting() {
 	h.noteObedience()
 	if s := &h.hosting; s.dirty && s.saved == s.written {
 		s.dirty, s.written = false, s.written+1
-		h.Env.Write(hostingLog, disk.Frame{Base: true, Trim: true, Data: codec.Marshal(&s.Hosting)})
+		saved := s.Hosting
+		if !h.plan.Allows(plan.MendedFeatures) {
+			saved.Came = 0
+		}
+		h.Env.Write(hostingLog, disk.Frame{Base: true, Trim: true, Data: codec.Marshal(&saved)})
 	}
 }
 
@@ -131,8 +140,8 @@ func (h *Host) SetStarted(at unit.Time) {
 	h.SetPlan(h.plan)
 }
 
-// Born is when this disk's history began, or zero if that is not known yet.
-func (h *Host) Born() unit.Time { return h.hosting.Born }
+// Came is when this disk became the node's, or zero if that is not known yet.
+func (h *Host) Came() unit.Time { return cmp.Or(h.hosting.Came, h.hosting.Born) }
 
 // forgetAge makes the disk as old as this process.
 func (h *Host) forgetAge() { h.hosting.Born, h.hosting.dirty = h.started, true }

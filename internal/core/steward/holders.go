@@ -11,8 +11,8 @@ import (
 // This file is home's part in an edge with two machines. Package edge/pair has the rules.
 
 // mayStart keeps a machine from superseding a run, unless it could go on from all that the run has confirmed, or nobody could.
-func (l *leader) mayStart(edge, machine unit.NodeID, ground wire.Ground, forgotten bool) bool {
-	holders := l.holders(edge, forgotten)
+func (l *leader) mayStart(edge, machine unit.NodeID, m *wire.TakeNumber, forgotten bool) bool {
+	holders, ground := l.holders(edge, forgotten), m.Ground
 	switch {
 	case ground == wire.GivesWay:
 		return false
@@ -21,7 +21,13 @@ func (l *leader) mayStart(edge, machine unit.NodeID, ground wire.Ground, forgott
 	case !holders.Has(edge, machine):
 		return false
 	}
-	return ground == wire.OtherAgrees || ground == wire.OtherSilent && l.knowsHolders(edge, forgotten)
+	return ground == wire.OtherAgrees || ground == wire.OtherSilent && l.knowsHolders(edge, forgotten) && !l.lacksHeard(edge, m.End)
+}
+
+// lacksHeard reports whether a log cannot be a holder's. A machine that has been replaced has a holder's name, but not its log.
+func (l *leader) lacksHeard(edge unit.NodeID, end *unit.Mark) bool {
+	a := l.ahead.Account(edge)
+	return end != nil && a != nil && end.Compare(a.Mark) < 0
 }
 
 // knowsHolders is false from a refounding until a run of the edge has checked in.

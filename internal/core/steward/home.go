@@ -20,7 +20,7 @@ func (l *leader) takeNumber(s *session, machine unit.NodeID, m *wire.TakeNumber)
 		return
 	}
 	r, forgotten := l.ahead.Register(s.node), l.mayHaveForgotten(s.node, m.Seen)
-	if repeat := r != nil && r.Numbered.ID == m.Run; !repeat && l.mayStart(s.node, machine, m.Ground, forgotten) {
+	if repeat := r != nil && r.Numbered.ID == m.Run; !repeat && l.mayStart(s.node, machine, m, forgotten) {
 		l.number(s, machine, m.Run, m.Seen, forgotten)
 	}
 	if s.inTouch && l.ahead.Current(s.caller) == nil {

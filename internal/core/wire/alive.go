@@ -2,8 +2,8 @@ package wire
 
 import "headroom/internal/core/unit"
 
-// Alive says that a process of a steward machine was running at some time. It tells other machines so, and
-// they pass that on to any earlier process of that machine which they hear from.
+// Alive says that a process of a node was running at some time. It tells a few other nodes so, and
+// they pass that on to any older machine with that name which they hear from.
 type Alive struct {
 	Node  unit.NodeID `pb:"1" since:"6"`
 	Began unit.Time   `pb:"2" since:"6"` // The process began no later.

@@ -11,7 +11,6 @@ import (
 
 // Partner is what a start knows of the edge's other machine.
 type Partner interface {
-	Ground(newest unit.RunNumber) wire.Ground
 	OtherLog() (end unit.Mark, known bool)
 	Ceding() bool                   // It reports whether an earlier start has left the edge to the other, which may yet take it.
 	Outdated(newest unit.RunNumber) // It takes the news that another run has taken a number since.
@@ -60,18 +59,20 @@ func (m *Machine) Newest() unit.RunNumber { return m.seen }
 
 // noteRival keeps a start from asking again on a ground that is older than the run which it would supersede.
 func (m *Machine) noteRival(message wire.Message) {
-	if r, ok := message.(*wire.Register); ok && m.c.Partner != nil && m.phase == numbering && r.Newest.Number > m.seen && r.Newest.ID != m.run.ID {
-		m.c.Partner.Outdated(r.Newest.Number)
+	if r, ok := message.(*wire.Register); ok && m.phase == numbering && r.Newest.Number > m.seen && r.Newest.ID != m.run.ID {
+		if m.c.Partner != nil {
+			m.c.Partner.Outdated(r.Newest.Number)
+		}
 		m.reviewGround()
 	}
 }
 
 // reviewGround has home asked again at once if there is a new reason.
 func (m *Machine) reviewGround() {
-	if m.c.Partner == nil || m.home == nil {
+	if m.home == nil {
 		return
 	}
-	if ground := m.c.Partner.Ground(m.seen); ground != m.ground {
+	if ground := m.c.Ground(m.seen); ground != m.ground {
 		m.ground, m.holders, m.home.Greetings, m.home.GreetAt = ground, nil, 0, 0
 	}
 }

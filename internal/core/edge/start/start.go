@@ -61,6 +61,8 @@ type Config struct {
 	PlanBehind func() bool      // A peer has a later plan.
 	WentBack   func(why string) // It takes the news that a witness has heard past the disk.
 
+	Ground func(newest unit.RunNumber) wire.Ground // It says why this machine is the one to take a number.
+
 	Machine unit.NodeID // This is Self, or its standby.
 	Partner Partner     // It is nil for an edge with one machine.
 }

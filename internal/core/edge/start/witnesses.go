@@ -60,6 +60,7 @@ type witnesses struct {
 	home     *steward       // It is nil for an edge that has never had a link.
 	marked   unit.Mark      // A run got this far on this machine, in this boot.
 	seen     unit.RunNumber // This is the highest that is known to have been given.
+	told     unit.Mark      // Home has heard of this much, as it said with that.
 	ground   wire.Ground
 	holders  *wire.Halves // Home has last named these.
 
@@ -215,14 +216,18 @@ func (w *witnesses) hearRegister(now unit.Mono, from unit.NodeID, m *wire.Regist
 		w.register, w.search, w.waitUntil = m, backup.NewSearch(now, w.env, w.plan, m), max(w.waitUntil, now.Add(leastWait))
 	case m.Newest.Number > w.seen:
 		w.home.Follow(from, m.Term, m.Voters)
-		w.seen = m.Newest.Number
+		w.seen, w.told = m.Newest.Number, m.Heard
 		w.takeNumber(from, run)
 	}
 }
 
 func (w *witnesses) takeNumber(at unit.NodeID, run unit.RunID) {
 	last := w.own.Witnessed.Of(w.home.Group)
-	w.env.Send(at, &wire.TakeNumber{Group: w.home.Group, Run: run, Seen: w.seen, Ground: w.ground, Promise: last.Promise, Proof: last.PromiseProof})
+	m := &wire.TakeNumber{Group: w.home.Group, Run: run, Seen: w.seen, Ground: w.ground, Promise: last.Promise, Proof: last.PromiseProof}
+	if w.ground == wire.OtherSilent && w.plan.Allows(plan.MendedFeatures) {
+		m.End = new(w.own.Lineage.Head())
+	}
+	w.env.Send(at, m)
 }
 
 // ask sends the questions that are due, and returns when there is more to do.
@@ -269,7 +274,7 @@ func (w *witnesses) heard() (marks []unit.Mark) {
 			marks = append(marks, Testimony(s.said.Standing))
 		}
 	}
-	return append(slices.AppendSeq(marks, maps.Values(w.early)), w.marked)
+	return append(slices.AppendSeq(marks, maps.Values(w.early)), w.marked, w.told)
 }
 
 func (w *witnesses) contradict(log lineage.Lineage) bool {

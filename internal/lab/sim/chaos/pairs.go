@@ -43,6 +43,8 @@ var pairPlots = []fault{
 	{"lost disk of one half", 2, 0, (*trial).wipeHalf},
 	{"takeover that is forgotten", 2, 0, (*trial).forgetTakeover},
 	{"leader that dies alone", 1, 0, (*trial).dieAlone},
+	{"replaced leader that runs on", 2, 0, (*trial).outliveLeader},
+	{"replaced standby that runs on", 1, 0, (*trial).outliveStandby},
 }
 
 func (t *trial) drawStandbys(net *topology.Topology) {

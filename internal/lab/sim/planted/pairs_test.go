@@ -50,7 +50,7 @@ var pairBugs = []bug{
 	{"home checks in a half whose number it has given to the other", check.Stuck, "TestAHalfWhoseNumberIsAnothersIsNotCheckedIn",
 		"steward/session.go", "if l.gaveNumberAway(", "if !BUG && l.gaveNumberAway("},
 	{"a half goes on although the other has its number", check.NeedlessBreak, "TestOfTwoHalvesWithOneNumberOnlyTheRegisteredOneRuns",
-		"edge/pairing.go", "tied = r.edge != nil", "tied = !BUG && r.edge != nil"},
+		"edge/pairing.go", "tied = r.awaitsCheckIn()", "tied = !BUG && r.awaitsCheckIn()"},
 	{"a leader tells home that it is paired before its log says so", check.Usurper, "TestALeaderLogsThatItIsPairedBeforeItTellsHome",
 		"edge/pair/leader.go", "l.c.Log.Synced() < l.loggedBy", "!BUG && l.c.Log.Synced() < l.loggedBy"},
 	{"a leader logs that it is alone before home has agreed", check.Usurper, "TestALeaderThatHomeHasNotFreedDoesNotGoOnAlone",
