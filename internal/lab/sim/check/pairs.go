@@ -108,7 +108,6 @@ func (c *Checker) followPair(p *process) {
 	case p.overtaken(): // It can leave nobody behind, and its successor would keep the excuse for as long as that leads.
 	case p.decided() && !paired:
 		c.ExcuseOn(other)
-		c.excuseOthers(p) // A replaced machine may have been the one that was paired.
 	case paired && !p.decided() && theirs.Pair != nil && theirs.Pair.Paired && theirs.Pair.Leads && p.view.Saved.Compare(theirs.Saved) >= 0:
 		delete(c.excuses, p.machine)
 		delete(c.insisting, p.machine)
@@ -165,11 +164,6 @@ func (c *Checker) checkPairedBreak(p *process) {
 	}
 	for _, run := range p.edge.latest {
 		if run.Number > p.view.Written.Number { // The edge has gone on since this start took its number, so its break can never check in.
-			return
-		}
-	}
-	for m, seen := range p.edge.machines {
-		if m.ID == other.ID && m != other && seen >= p.began { // A replaced machine that runs on may have spoken in its place.
 			return
 		}
 	}
