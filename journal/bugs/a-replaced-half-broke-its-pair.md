@@ -1,4 +1,4 @@
-# A replaced half that ran on broke its pair (open)
+# A replaced half that ran on broke its pair
 
 Chaos seed 701500935 ended in `needless-break` at 0d1f05f0, once in about 17,000 seeds with pairs.
 
@@ -13,7 +13,8 @@ In the seed the leader took a later number 7 ms before the verdict, so the break
 | Have a break wait for a word that the other half has sent since the number was given | It should close it, and delays every break of a pair by up to a beat. Not built: it changes a pair's start, and was found too shortly before the release to be modelled and swept. |
 | Excuse it in the checker | No. The break is needless. |
 
-So chaos can still meet it. `TestKnownIssueAReplacedHalfThatRunsOnCanBreakAPair` shows it.
+**Fixed after 0.9.0,** by the second option. A start that is about to break begins a new shift, so only a later word counts. That costs one round trip between the halves, and not a beat. `TestAReplacedHalfThatRunsOnDoesNotBreakItsPair` is the known issue's story.
+Seed 77100419 of 0.9.0 had the same cause: a word that the standby had no log reached the old machine about half a second late, when that standby had long been paired.
 
 ## One that only looked the same
 

@@ -27,6 +27,6 @@ The ledger's rule is unchanged, since 0.8.0's replicas apply it too.
 
 The first version of that fix passed every script, and left three of the first few hundred chaos seeds with pairs `stuck` (930001155, 930001771 and 930002019). A run that goes on alone bears the number of the run before it, so it took that run for a rival, stood by, went on alone again, and so on. The rule now holds only for a run that has a number of its own, and has yet to check in. Those seeds then passed, among 666 with pairs.
 
-**What is left.** Two twins of an edge with no standby can still get one number in this way. That needs a second machine to run under the same id, and was not tried.
+**What is left.** Two twins of an edge with no standby can still get one number in this way. That needs a second machine to run under the same id, and was [fixed later](twins-with-one-number.md).
 
 **Tests.** `TestARunPairsWhoseNumberItsHomeHasForgotten` ends `stuck` without the fix, and `TestARunWhoseNumberItsHomeHasForgottenIsTheOnlyHolder` ends in `needless-break`. For the same number, `TestOfTwoHalvesWithOneNumberOnlyTheRegisteredOneRuns` and `TestAHalfWhoseNumberIsAnothersIsNotCheckedIn` each catch a planted bug.
