@@ -289,6 +289,7 @@ A story is listed once, under the subject of its title.
 - [Refills filled a backup's line, and its own receipts and chunks waited behind them](refills-fill-the-line.md)
 - [The backups of an edge with a full disk exited with 0](the-backups-of-a-full-edge-exited-with-0.md)
 - [The draining backup's stale copy undid a `fence end`](the-draining-backups-copy-undid-a-fence-end.md)
+- [A stop took an earlier run's copy for its own](a-stop-took-an-earlier-runs-copy-for-its-own.md)
 - [The end of a compaction waited for the standby](a-trim-waited-for-the-standby.md)
 - [What reached a backup during a fetch was written over unread](copy-grows-during-fetch.md)
 - [What the fixes of backups and starts left](what-the-fixes-of-backups-and-starts-left.md)
@@ -453,7 +454,12 @@ A story is listed once, under the subject of its title.
 - [A restore by rsync passed for the trusted disk](an-rsync-restore-passed-for-the-trusted-disk.md)
 - [A second refounding brought back reservations that an operator had dropped](second-refounding-revives-dropped.md)
 - [A steward that was refounded on edges fenced only their own links](refounded-by-an-outline.md)
-- [A replaced half that ran on broke its pair (open)](a-replaced-half-broke-its-pair.md)
+- [A replaced half that ran on broke its pair](a-replaced-half-broke-its-pair.md)
+- [A replaced half never exited, and stalled its pair](a-replaced-half-stalled-its-pair.md)
+- [A replaced leader passed for the standby](a-replaced-leader-passed-for-the-standby.md)
+- [An old machine evicted its replacement](an-old-machine-evicted-its-replacement.md)
+- [Twins with one number lost what the backups had](twins-with-one-number.md)
+- [Two machines both reached the position of a pairing](two-machines-reached-one-pairing.md)
 - [A run could never pair, because its home had not numbered it](home-had-not-numbered-the-run.md)
 - [A snapshot from before trust was withdrawn went on alone (a limit)](a-snapshot-from-before-trust-was-withdrawn.md)
 - [A steward's only member and its clone both granted](lone-member-cloned.md)
