@@ -33,7 +33,8 @@ type steward struct {
 
 	dealing dealing
 
-	foundedAfter call.Ticket // The edges had taken so many requests when it was last refounded.
+	lead         time.Duration // Its members' times have been seen so far ahead, since many wall clocks went wrong.
+	foundedAfter call.Ticket   // The edges had taken so many requests when it was last refounded.
 }
 
 // readLedger compares a replica's ledger with the others', if it has moved.
@@ -50,6 +51,7 @@ func (c *Checker) readLedger(p *process, n Node, id unit.StewardID) {
 		c.Fail(FastStopwatch, "the stopwatch of s%d reads %v", id, v.Stopwatch)
 	}
 	s, sum := c.stewards[id], digest(&v)
+	s.lead = max(s.lead, min(c.fast.lead, p.view.Clock.Now.Sub(c.world.Time())))
 	if !c.followBranch(p.machine, s, showing{at, v}, sum) {
 		return
 	}
@@ -139,12 +141,12 @@ func (c *Checker) compare(old, v *view.Steward) {
 		case now.Epoch == was.Epoch && now.Soon != 0 && now.Soon < was.Soon:
 			c.Fail(EarlyReclaim, "s%d brought the short horizon of n%d forward by %v", v.Steward, now.Node, was.Soon.Sub(now.Soon))
 		case now.Epoch == was.Epoch || was.Quota == 0:
-		case was.Soon != 0 && c.hasPassed(was.Soon, c.plan.ShortTTL) && now.Heard.Incarnation == was.Heard.Incarnation: // The edge's cover shows whether too much has gone.
+		case was.Soon != 0 && c.hasPassed(v.Steward, was.Soon, c.plan.ShortTTL) && now.Heard.Incarnation == was.Heard.Incarnation: // The edge's cover shows whether too much has gone.
 			c.Counts.Shrinks++
 		case now.Fenced:
 			c.Counts.Fences++
 			c.checkFence(v.Steward, c.edge(now.Node))
-		case c.hasPassed(was.Horizon, c.plan.MaxTTL):
+		case c.hasPassed(v.Steward, was.Horizon, c.plan.MaxTTL):
 			c.Counts.Reclaims++
 		case now.Heard == was.Heard && !c.edge(now.Node).forfeited:
 			c.Fail(EarlyReclaim, "s%d took the quota of the silent n%d %v before its horizon", v.Steward, now.Node, was.Horizon.Sub(c.world.Time()))
@@ -163,8 +165,8 @@ func (c *Checker) ClocksRunAhead(lead time.Duration) { c.fast = fastClocks{c.wor
 
 // hasPassed reports whether a deadline's term, which is a ttl and the lease, has run in true time.
 // Only one that lies over a term past the clocks' going wrong was stated by them, and so is later than it means.
-func (c *Checker) hasPassed(stated unit.Time, ttl time.Duration) bool {
-	return c.world.Time() >= max(stated.Add(-c.fast.lead), min(stated, c.fast.since.Add(ttl+c.plan.Lease)))
+func (c *Checker) hasPassed(id unit.StewardID, stated unit.Time, ttl time.Duration) bool {
+	return c.world.Time() >= max(stated.Add(-c.stewards[id].lead), min(stated, c.fast.since.Add(ttl+c.plan.Lease)))
 }
 
 // checkGains fails if an edge's charges on a resource have risen, unless all the charges then fit. A
