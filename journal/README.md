@@ -85,6 +85,7 @@ The [bug stories](bugs/README.md) have an index of their own, and [experiments](
 - [Asking all who may know](asking-all-who-may-know.md). Every start asks the backups and the other half, and no log is erased before a whole one has replaced it.
 - [Models for deciding alone](models-for-deciding-alone.md). The models that settled the rules for going on alone, and for `short_ttl`.
 - [A short horizon](a-short-horizon.md). `short_ttl` frees most of a silent edge's quota in minutes.
+- [An event lasts while any disk has it](events-on-any-disk.md). Readers borrow from peers, a standby keeps what has no room, and an edge keeps its own secret.
 - [When is a node's data safe elsewhere?](safe-elsewhere.md) One answer to whether a node's disk may be thrown away.
 - [One journal for each node](one-journal.md). All of a node's logs share one write-ahead file, and so one sync.
 - [Two syncs again](two-syncs-again.md). Why a trusted disk syncs each write twice. **Partly superseded** by [One journal for each node](one-journal.md). From feature version 8 the journal makes both syncs, and `trust_sync` can drop one.
@@ -227,6 +228,7 @@ The [bug stories](bugs/README.md) have an index of their own, and [experiments](
 - [Only stopwatches free capacity](only-stopwatches-free-capacity.md). A wrong wall clock cannot end a reservation early.
 - [Time: a lower bound, and whether to trust it](time.md). How a node keeps time when its wall clock may jump.
 - [A clock that nothing slews](slewed-clocks.md). Why a node uses the raw monotonic clock.
+- [Remembering how wrong the time was](what-the-time-was.md). A lead or a freeze counts for as long as what was stated in it.
 - [Living with a wrong clock](wrong-clocks.md). A node whose clock is wrong borrows its peers' time. **Partly superseded** by [Only stopwatches free capacity](only-stopwatches-free-capacity.md). Borrowing stays, and borrowed time no longer frees capacity by itself.
 
 ### Ports and connections

@@ -37,6 +37,11 @@ The secret that proves a volume is kept out of the log, because backups have cop
 
 It is saved once home has committed it, and only for an edge that may go on alone. It is used only for a log whose key has the same `From` and `Since`.
 
+## Two leads
+
+- **A takeover on a full disk dropped 189 renewals' events.** A restart does the same, and it is the last point below.
+- **A follower got `UNKNOWN_CURSOR` after a blackout and one lost disk.** In the simulator that takes a reader of an event which a run made before home had checked it in, and which then went with the disk. Such a run names its events anew, and no copy had the name. The reader began again at the oldest event, and was told of the lost tail, so nothing was lost or wrong. The manual had said that this takes two disks.
+
 ## What is left
 
 - Volumes that a run made alone below feature version 9 still have no proof.

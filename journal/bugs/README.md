@@ -222,6 +222,7 @@ A story is listed once, under the subject of its title.
 ## Backups and their copies
 
 - [`--keep-restored` passed while only former backups had the log](former-backups-unread.md)
+- [`retire` overlooked the copies of a pair](retire-overlooked-the-copies-of-a-pair.md)
 - [`retire` took one unanswered question for a death](retire-forgets-last-copy.md)
 - [A backup exited with 0 beside its edge's failed disk](a-backup-exited-with-0-beside-a-failed-disk.md)
 - [A backup forgot its seal](a-backup-forgot-its-seal.md)
@@ -489,6 +490,7 @@ A story is listed once, under the subject of its title.
 - [A clock stayed trusted although a log proved it to be behind](a-log-from-the-future-left-the-clock-trusted.md)
 - [A clock that came back from the far future stopped the log](a-clock-back-from-the-far-future-stopped-the-log.md)
 - [A deadline that a fast leader had set was not renewed](a-fast-leaders-deadline-was-not-renewed.md)
+- [A freeze and a power loss lengthened a lease](a-freeze-lengthened-a-lease.md)
 - [A neighbour's slow reply passed for time gained](a-neighbours-slow-reply-passed-for-time-gained.md)
 - [A peer that had just been ahead could not show a freeze](a-peer-that-was-ahead-hid-a-freeze.md)
 - [A process that took a second log freed room early](a-second-log-freed-room-early.md)
@@ -507,6 +509,7 @@ A story is listed once, under the subject of its title.
 - [One slow pong delayed every expiry for seconds](a-slow-pong-delayed-expiries.md)
 - [Only machines wrong clock ends all sessions](only-machines-wrong-clock-ends-all-sessions.md)
 - [`refound` and `Forfeit` went by one machine's wall clock](orders-go-by-a-wall-clock.md)
+- [Room was freed before its stated expiry](room-was-freed-before-its-stated-expiry.md)
 - [Two fast clocks of three ended reservations early](two-fast-clocks-ended-reservations-early.md)
 - [Uneven delay keeps a sound edge down](uneven-delay-keeps-a-sound-edge-down.md)
 
@@ -519,6 +522,7 @@ A story is listed once, under the subject of its title.
 - [A cut cost an edge its events although a running backup had room](a-cut-cost-events-despite-a-roomy-backup.md)
 - [A disk that had been freed still lost events](a-freed-disk-still-lost-events.md)
 - [A flipped bit in a volume's label skipped events](a-flipped-bit-in-a-label-skipped-events.md)
+- [A full leader lost events beside its standby](a-full-leader-lost-events-beside-its-standby.md)
 - [A JSON watch took a lagging edge for an unknown one](a-json-watch-took-a-lagging-edge-for-unknown.md)
 - [A lifted limit confirmed reservations with no event](lifted-limit-confirmed-with-no-event.md)
 - [A listed overdraft ended with no event](a-listed-overdraft-ended-with-no-event.md)
@@ -551,6 +555,7 @@ A story is listed once, under the subject of its title.
 - [`retire` took the last copy of older events](retire-took-the-last-events.md)
 - [Small disks hid who had older events](small-disks-hid-who-had-older-events.md)
 - [Stalled watchers hung a sound one](stalled-watchers-hung-a-sound-one.md)
+- [The events of a run that went on alone were dropped as forged](events-of-going-on-alone-were-dropped-as-forged.md)
 
 ## Exports
 

@@ -6,8 +6,8 @@
 
 **Cause.** Readers were served only from the leader's disk, and a volume that had no room there was offered only to the backups.
 
-**Fix.** A reader [borrows volumes from any peer](../events-on-any-disk.md), and the standby is offered them too. The log and the callers wait for a standby that is saving one.
+**Fix.** A reader [borrows volumes from any peer](../events-on-any-disk.md), and the standby is offered them too. The log and the callers wait for a standby that is saving one. A standby that stops with volumes which its leader lacks now says that its folder is needed.
 
 **Cost.** On a leader's full disk, a compaction waits up to 250 ms for the standby to ask for a volume, and up to a second for it to be saved. A disk with room pays nothing.
 
-**Tests.** `TestAFullLeaderGivesReadersTheEventsThatOnlyItsStandbyHas`, `TestAStandbyKeepsTheEventsThatItsLeaderHasNoRoomFor`, `TestAReaderGetsPastTheEventsOfPeersThatStaySilent`.
+**Tests.** `TestAFullLeaderGivesReadersTheEventsThatOnlyItsStandbyHas`, `TestAStandbyKeepsTheEventsThatItsLeaderHasNoRoomFor`, `TestAStandbyThatStopsWithEventsThatItsLeaderLacksSaysSo`, `TestAReaderGetsPastTheEventsOfPeersThatStaySilent`.

@@ -65,18 +65,17 @@ func (s *Shelf) borrow(v wire.Volume) (data []byte, ok bool) {
 	return nil, false
 }
 
-// takeBorrowed takes what a peer has sent for a reader. What it has failed to give is asked of the others.
-func (s *Shelf) takeBorrowed(p *peer, t *transfer) {
-	own := s.rows[0]
-	switch {
-	case !sound(t.volume, t.data): // It no longer has it, but may have a longer one.
-		p.overflow.volumes = slices.DeleteFunc(p.overflow.volumes, func(v wire.Volume) bool { return v == t.volume })
-		s.askAgain(own, p)
-	case s.isHalf(p) || !s.forged(own, t.volume, t.data):
-		s.keepOpen(label{Owner: own.owner, Volume: t.volume}, t.data)
-	case p.withheld == nil || len(p.withheld) >= s.mostListed():
-		p.withheld = map[wire.Volume]bool{t.volume: true}
-	default:
-		p.withheld[t.volume] = true
+// withdraw takes the news that a peer no longer has a volume that it was to lend. It may have a longer one.
+func (s *Shelf) withdraw(p *peer, lent wire.Volume) {
+	p.overflow.volumes = slices.DeleteFunc(p.overflow.volumes, func(v wire.Volume) bool { return v == lent })
+	s.askAgain(s.rows[0], p)
+}
+
+// refuse keeps readers from asking a peer again for a volume that has come without its proof.
+func (s *Shelf) refuse(p *peer, v wire.Volume) {
+	if p.withheld == nil || len(p.withheld) >= s.mostListed() {
+		s.c.Env.Note("older events from a backup fail the edge's check, and are done without", "backup", p.node)
+		p.withheld = map[wire.Volume]bool{}
 	}
+	p.withheld[v] = true
 }

@@ -111,6 +111,7 @@ func (s *Shelf) misses(r *row, p *peer) bool {
 func (s *Shelf) OnlyCopy() (owner unit.NodeID, found bool) {
 	own := s.rows[0]
 	unbacked := slices.ContainsFunc(own.volumes, s.onlyHere) || s.entrusted != nil && s.onlyHere(s.entrusted.Volume)
+	unbacked = unbacked || s.standingBy && len(own.volumes) > 0 && slices.ContainsFunc(own.peers, func(p *peer) bool { return p.needs })
 	if len(own.peers) > 0 && (unbacked || slices.ContainsFunc(s.unread, own.misses) || s.unlabelled() && !s.complete()) {
 		return own.owner, true
 	}

@@ -50,6 +50,7 @@ type peer struct {
 	// These are what it has said since this node began to stop.
 	released bool // An edge needs nothing that this node has listed,
 	complete bool // or nothing at all.
+	needs    bool // The other half has yet to fetch some.
 }
 
 func (p *peer) inquireBy(at unit.Mono) { p.inquireAt = min(p.inquireAt, at) }

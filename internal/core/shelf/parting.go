@@ -40,6 +40,7 @@ func (s *Shelf) hearWhileParting(r *row, p *peer, m *wire.Catalogue) {
 	if r.owner != s.c.Self {
 		p.released, p.complete = !m.Fetching, m.Complete
 	}
+	p.needs = m.Fetching
 }
 
 // Lending reports whether a stop should wait, since a peer is fetching what only this node has.

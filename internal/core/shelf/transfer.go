@@ -124,14 +124,17 @@ func (s *Shelf) hearPiece(r *row, p *peer, m *wire.Piece) {
 		return
 	}
 	p.fetching = nil
-	if t.borrowed {
-		s.takeBorrowed(p, t)
-	}
 	switch whole := sound(t.volume, t.data); {
 	case !whole && t.borrowed:
+		s.withdraw(p, t.volume)
 	case !whole && r.owner == s.c.Self:
 		s.askAfresh(r)
-	case whole && s.takes(r, t.volume) && (s.isHalf(p) || !s.forged(r, t.volume, t.data)):
+	case !whole, !s.canCheck(r, p):
+	case !s.isHalf(p) && s.forged(r, t.volume, t.data):
+		s.refuse(p, t.volume)
+	case t.borrowed:
+		s.keepOpen(label{Owner: r.owner, Volume: t.volume}, t.data)
+	case s.takes(r, t.volume):
 		s.store(r, t.volume, t.data)
 		for _, other := range r.peers {
 			if other != p { // It may never have had this one, so its lack is no sign of a full disk.

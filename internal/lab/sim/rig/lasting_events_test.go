@@ -1,6 +1,7 @@
 package rig_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -53,26 +54,36 @@ func (s *stage) expectEveryEvent(edge unit.NodeID, least int) {
 	for _, g := range gaps {
 		s.promise(g.Kind == call.LostTail, check.BadEvents, g.String())
 	}
-	if events < least {
-		s.failf(check.BadEvents, "a reader gets %d of %d events", events, least)
-	}
+	s.promise(events >= least, check.BadEvents, fmt.Sprintf("a reader gets %d of %d events", events, least))
 }
 
 func TestTheEventsOfARunThatWentOnAloneOutlastALaterLostDisk(t *testing.T) {
-	scriptOn(t, outposts(plan.TrustAlways), 2, func(s *stage) {
-		c := s.outpost()
-		c.cutOff()
-		c.reboot(time.Second)
-		made := c.makeEvents(c.id, c.film.ID)
-		c.reboot(time.Second)
-		made += c.makeEvents(c.id, c.film.ID)
-		c.HealAll()
-		c.within(5*time.Second, "the edge is ready", c.ready(c.id))
-		made += c.makeEvents(c.id, c.film.ID)
-		c.Run(5 * time.Second)
-		c.outliveDisk(c.id, []string{c.film.ID})
-		c.expectEveryEvent(c.id, made)
-	}, littleMemory)
+	scriptOn(t, outposts(plan.TrustAlways), 2, (*stage).goOnAloneAndLoseTheDisk, littleMemory)
+}
+
+func TestKnownIssueEventsOfGoingOnAloneBeforeFinishUpgradeGoWithALostDisk(t *testing.T) {
+	t.Parallel()
+	s := stageOn(t, outposts(plan.TrustAlways)(), 1)
+	s.Plan().Features = plan.GrowthFeatures
+	littleMemory(s)
+	if v := s.Play(func() { s.begin(); s.goOnAloneAndLoseTheDisk() }); v == nil || v.Name != check.BadEvents {
+		t.Errorf("the story ends in %v", v)
+	}
+}
+
+func (s *stage) goOnAloneAndLoseTheDisk() {
+	c := s.outpost()
+	c.cutOff()
+	c.reboot(time.Second)
+	made := c.makeEvents(c.id, c.film.ID)
+	c.reboot(time.Second)
+	made += c.makeEvents(c.id, c.film.ID)
+	c.HealAll()
+	c.within(5*time.Second, "the edge is ready", c.ready(c.id))
+	made += c.makeEvents(c.id, c.film.ID)
+	c.Run(5 * time.Second)
+	c.outliveDisk(c.id, []string{c.film.ID})
+	c.expectEveryEvent(c.id, made)
 }
 
 func TestItsEventsOutlastADiskThatIsLostBeforeHomeIsBack(t *testing.T) {
@@ -129,6 +140,25 @@ func TestAStandbyKeepsTheEventsThatItsLeaderHasNoRoomFor(t *testing.T) {
 		c.serves(silentTakeover, "the standby serves")
 		c.expectEveryEvent(pairedEdge, made)
 	})
+}
+
+func TestAStandbyThatStopsWithEventsThatItsLeaderLacksSaysSo(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		t.Run(fmt.Sprint("full ", full), func(t *testing.T) {
+			besideAFullLeader(t, func(c *couple, fill func()) {
+				_, follower := c.roles()
+				if c.makeEvents(pairedEdge, c.kept[0]); full {
+					fill()
+				}
+				n := c.Node(follower.ID)
+				follower.Stop(func() {})
+				c.within(10*time.Second, "it stops", func() bool { return !follower.Up() })
+				if err := n.Unbacked(); (err != nil) != full {
+					c.fatalf("its stop ends in %v", err)
+				}
+			})
+		})
+	}
 }
 
 func TestAReaderGetsPastTheEventsOfPeersThatStaySilent(t *testing.T) {
