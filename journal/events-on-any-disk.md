@@ -37,6 +37,10 @@ The secret that proves a volume is kept out of the log, because backups have cop
 
 It is saved once home has committed it, and only for an edge that may go on alone. It is used only for a log whose key has the same `From` and `Since`.
 
+## Chaos on disks that fill
+
+I ran 800 seeds in which every edge has little memory and disks lose their spare space at random. One failed: in seed 940000633 a cluster of one restarted on a full disk, which is a stated limit. That change to chaos was not kept, since its checker cannot tell which disks had room.
+
 ## Two leads
 
 - **A takeover on a full disk dropped 189 renewals' events.** A restart does the same, and it is the last point below.

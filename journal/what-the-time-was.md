@@ -26,6 +26,12 @@ It is capped at 250 ms. Two sure peers that are an hour slow raise the bound to 
 
 A loss under 100 ms wears off at 500 ppm, or a battery clock that is slightly fast would shorten every lease. The 250 ms that a rebooted edge takes off its lease cover that.
 
+## What it cost
+
+A reserve and its release took 4.2, 3.8 and 3.4 µs before, and 3.5, 3.7 and 3.5 µs after, in `BenchmarkReserve` on a busy machine. That shows no difference.
+
+The checker had let any steward reclaim early by the whole step of some fast clocks. It now allows only the lead that the steward's own members have shown. Of 1,000 fresh seeds, 157 had such clocks, and none of those failed.
+
 ## What is left
 
 Without `trust_rtc`, an edge may be frozen together with the peer that later measures its downtime, while neither hears any other node. No clock in reach has then run through the freeze.
