@@ -6,6 +6,7 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
+	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -31,24 +32,43 @@ func (c *outpost) outlastLeaseAfterAFreeze(freezes int, crashes bool, frozen ...
 	}
 	c.reboot(time.Second)
 	c.Run(time.Second)
-	if a := c.askHere(c.small()); a.Outcome != call.Rejected {
-		c.fatalf("after its lease, a request gets %+v", a)
+	c.promise(c.Check.View(c.m).SpendsUntil == 0, check.UnbackedQuota, "the edge spends after its lease")
+	if c.Check.Violation() == nil {
+		c.promise(c.askHere(c.small()).Outcome == call.Rejected, check.UnbackedQuota, "the edge admits after its lease")
 	}
+}
+
+// freezeWithItsPeers parts all edges from the stewards, and freezes them together.
+func (c *outpost) freezeWithItsPeers() {
+	var frozen []*world.Machine
+	for _, id := range c.Others(c.Plan().Hosts()...) {
+		frozen = append(frozen, c.Machines[id])
+	}
+	c.Isolate(c.Plan().Hosts())
+	c.outlastLeaseAfterAFreeze(1, false, frozen...)
+}
+
+// No clock in reach has run through the freeze.
+func TestKnownIssueAFreezeOfAnEdgeAndItsPeersLengthensItsLeaseWithoutABatteryClock(t *testing.T) {
+	knownBreach(t, outposts(plan.TrustUnset), check.UnbackedQuota, func(s *stage, peersToo bool) {
+		c := s.outpost()
+		if peersToo {
+			c.freezeWithItsPeers()
+			return
+		}
+		heal := c.cutOff()
+		c.Isolate(c.Plan().Hosts())
+		c.After(aloneLease+3*time.Second, heal)
+		c.outlastLeaseAfterAFreeze(1, false, c.m)
+	})
 }
 
 func TestAFreezeAndAPowerLossDoNotLengthenALease(t *testing.T) {
 	for name, story := range map[string]func(c *outpost){
-		"one freeze":          func(c *outpost) { c.cutOff(); c.outlastLeaseAfterAFreeze(1, false, c.m) },
-		"many short ones":     func(c *outpost) { c.cutOff(); c.outlastLeaseAfterAFreeze(200, false, c.m) },
-		"a crash comes after": func(c *outpost) { c.cutOff(); c.outlastLeaseAfterAFreeze(1, true, c.m) },
-		"its peers freeze too": func(c *outpost) {
-			var edges []*world.Machine
-			for _, id := range c.Others(c.Plan().Hosts()...) {
-				edges = append(edges, c.Machines[id])
-			}
-			c.Isolate(c.Plan().Hosts())
-			c.outlastLeaseAfterAFreeze(1, false, edges...)
-		},
+		"one freeze":           func(c *outpost) { c.cutOff(); c.outlastLeaseAfterAFreeze(1, false, c.m) },
+		"many short ones":      func(c *outpost) { c.cutOff(); c.outlastLeaseAfterAFreeze(200, false, c.m) },
+		"a crash comes after":  func(c *outpost) { c.cutOff(); c.outlastLeaseAfterAFreeze(1, true, c.m) },
+		"its peers freeze too": (*outpost).freezeWithItsPeers,
 	} {
 		t.Run(name, func(t *testing.T) { atOutpost(t, plan.TrustAlways, story) })
 	}
