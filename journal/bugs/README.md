@@ -780,6 +780,7 @@ A story is listed once, under the subject of its title.
 - [`apply` overlooked frozen quota in two more places](apply-overlooks-frozen-quota.md)
 - [`apply` strands sessions without asking](apply-strands-unasked.md)
 - [`apply` undid a change that printed nothing](apply-undid-a-change-that-printed-nothing.md)
+- [`attest all` gave up the only copy](attest-all-gave-up-the-only-copy.md)
 - [Commands succeed with nothing committed, land late, or land twice](orders-lost-late-or-twice.md)
 - [Commands through a node with an old plan crashed it, or left nodes out](commands-through-a-node-with-an-old-plan.md)
 - [Ducts with semicolons hid a cut circuit](ducts-with-semicolons-hide-a-cut-circuit.md)
