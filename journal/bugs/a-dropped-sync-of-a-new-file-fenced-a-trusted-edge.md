@@ -12,4 +12,12 @@
 
 **Cost.** One more sync for each new segment, stamp or replaced file. None is on a request's path. A volume of older events still has one sync, since it has a checksum, and the backups have it too.
 
+On a quiet machine, seven runs by turns before and after this change alone gave these medians and ranges:
+
+| | Before | After |
+| --- | --- | --- |
+| p99 at 25,000 reserves a second, untrusted, ms | 7.4 (4.9 to 9.0) | 7.1 (4.8 to 11.1) |
+| The same, trusted | 7.7 (6.4 to 11.7) | 8.6 (6.0 to 10.9) |
+| `init` of 400 edges, s | 0.38 (0.33 to 0.44) | 0.53 (0.45 to 0.58) |
+
 **Test.** `TestADroppedSyncOfANewSegmentDamagesNoLog` and `TestAFileOutlastsOneDroppedSync`.
