@@ -259,10 +259,10 @@ func (l *leader) booksOf(link *ledger.Link, withheld unit.Kbps) policy.Books {
 func (l *leader) dealLink(now unit.Mono, t *allocation) {
 	link, books := t.link, l.booksOf(t.link, 0)
 	overfull := books.Fenced > link.Frozen() && t.allocator.Overfull(books)
-	withheld, bar := l.roomForArrivals(t, books)
-	books = l.booksOf(link, withheld)
-	if t.toldEarly || t.bar != bar || t.draining != link.Draining() || t.overfull != overfull || t.frozen != (link.Unknown > 0) {
-		t.draining, t.overfull, t.bar, t.frozen, t.toldEarly = link.Draining(), overfull, bar, link.Unknown > 0, false
+	kept := l.roomForArrivals(t, books)
+	books = l.booksOf(link, kept.withheld)
+	if t.toldEarly || t.bar != kept.bar || t.draining != link.Draining() || t.overfull != overfull || t.frozen != (link.Unknown > 0) {
+		t.draining, t.overfull, t.bar, t.frozen, t.toldEarly = link.Draining(), overfull, kept.bar, link.Unknown > 0, false
 		l.site.Pacer.Spend(work.Cost(len(l.roster)) * work.Glance)
 		for _, s := range l.roster {
 			if holder := t.holders[s.node]; holder != nil {
@@ -281,8 +281,9 @@ func (l *leader) dealLink(now unit.Mono, t *allocation) {
 		if s := holder.session; o.Grant > 0 && l.awaitsCount(s, link.Of) {
 			s.shorted = true
 		} else if o.Grant > 0 {
-			total := l.ahead.Account(s.node).Total(link.ID).Granted + min(o.Grant, max(link.Pool()-l.detours.copied.on(link)-withheld, 0))
+			total := l.ahead.Account(s.node).Total(link.ID).Granted + min(o.Grant, l.grantable(s, link, kept))
 			l.grant(s, link.ID, total)
+			l.setWants(holder, holder.wants)
 		}
 		holder.advice = o.Advice
 		l.mention(holder, o.Send == policy.Urgent)

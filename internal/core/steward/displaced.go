@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
@@ -22,13 +23,16 @@ const importantRoom = 5 * plan.Percent
 
 // arrivals is what has yet to move onto a link or under a limit. Each figure is for a class and those before it.
 type arrivals struct {
-	all, unasked [plan.MaxClasses]unit.Kbps
+	all     [plan.MaxClasses]unit.Kbps
+	unasked [plan.MaxClasses]unit.Kbps // The edges have yet to ask for this part,
+	awaited [plan.MaxClasses]unit.Kbps // and have asked for this one, but do not hold it yet.
 }
 
 func (a *arrivals) add(part arrivals, sign unit.Kbps) {
 	for rank := range a.all {
 		a.all[rank] += sign * part.all[rank]
 		a.unasked[rank] += sign * part.unasked[rank]
+		a.awaited[rank] += sign * part.awaited[rank]
 	}
 }
 
@@ -57,13 +61,15 @@ func (l *leader) linkOf(id unit.LinkID) (_ unit.LinkID, exists bool) {
 
 func (l *leader) setArrivals(s *session, link unit.LinkID, upTo wire.ClassSums) {
 	var is arrivals
-	var asked, sum unit.Kbps
+	var asked, slack, sum unit.Kbps
 	if t := l.allocations[link]; t != nil && t.holders[s.node] != nil {
-		asked = t.holders[s.node].wants
+		if h := t.holders[s.node]; h.wants > 0 {
+			asked, slack = h.wants, l.ahead.Account(s.node).Total(link).Quota()-h.used
+		}
 	}
 	for rank := range is.all {
 		sum = min(max(upTo.At(rank), sum), mostForeseen)
-		is.all[rank], is.unasked[rank] = sum, max(sum-asked, 0)
+		is.all[rank], is.unasked[rank], is.awaited[rank] = sum, max(sum-asked, 0), max(min(sum, asked)-slack, 0)
 	}
 	if is == s.arrivals[link] {
 		return
@@ -86,7 +92,7 @@ func setUnlessZero[V comparable](m map[unit.LinkID]V, link unit.LinkID, v V) {
 	}
 }
 
-// setWants notes how much slack the policy is to fetch for an edge's moves.
+// setWants notes how much slack the policy is to fetch for an edge's moves. It follows each change of the edge's slack.
 func (l *leader) setWants(h *holder, wants unit.Kbps) {
 	h.wants = min(max(wants, 0), mostForeseen)
 	if own, has := h.session.arrivals[h.allocation.link.ID]; has {
@@ -94,13 +100,19 @@ func (l *leader) setWants(h *holder, wants unit.Kbps) {
 	}
 }
 
-// roomForArrivals returns what to withhold of a link, and which classes to bar from it.
-// A bar is lifted only once the slack that was dealt under it has come back.
-func (l *leader) roomForArrivals(t *allocation, books policy.Books) (withheld unit.Kbps, bar wire.ClassBar) {
+// keptRoom is how one deal of a link provides for the traffic that has yet to move onto it.
+type keptRoom struct {
+	withheld unit.Kbps
+	fitting  int // So many classes fit.
+	bar      wire.ClassBar
+}
+
+// roomForArrivals lifts a bar only once the slack that was dealt under it has come back.
+func (l *leader) roomForArrivals(t *allocation, books policy.Books) (kept keptRoom) {
 	due, some := l.detours.arrivals[t.link.ID]
 	fenced := l.detours.fenced.on(t.link)
 	if !some && fenced == 0 {
-		return 0, 0
+		return kept
 	}
 	free, pool, firstRank := t.allocator.Free(books), max(books.Pool, 0), 0
 	if limit := l.plan.Limit(t.link.ID); limit != nil {
@@ -111,24 +123,36 @@ func (l *leader) roomForArrivals(t *allocation, books policy.Books) (withheld un
 			continue
 		}
 		fits := all <= free && (rank <= firstRank || all <= free-importantRoom.Of(books.Capacity))
-		if bar == 0 && (!fits || t.bar.Stops(rank) && due.unasked[rank] > pool) {
-			bar = wire.BarFrom(rank)
+		if kept.bar == 0 && (!fits || t.bar.Stops(rank) && due.unasked[rank]+due.awaited[rank] > pool) {
+			kept.bar = wire.BarFrom(rank)
 		}
 		if !fits {
 			break
 		}
-		withheld = due.unasked[rank]
+		kept.withheld, kept.fitting = due.unasked[rank], rank+1
 	}
 	if fenced == 0 {
-		return withheld, bar
+		return kept
 	}
 	// What was forgotten may be of any class. It comes after the moves, since the restored sessions among those are a part of it.
-	fits := due.all[plan.MaxClasses-1]+fenced <= free
+	const last = plan.MaxClasses - 1
+	fits := due.all[last]+fenced <= free
 	if fits {
-		withheld += fenced
+		kept.withheld += fenced
 	}
-	if !fits || t.bar.Stops(0) && withheld > pool {
-		bar = wire.BarFrom(0)
+	if !fits || t.bar.Stops(0) && due.unasked[last]+due.awaited[last]+fenced > pool {
+		kept.bar = wire.BarFrom(0)
 	}
-	return withheld, bar
+	return kept
+}
+
+// grantable is the most that an edge may have of a link's pool. What other edges' moves await is theirs, since the slack
+// that is being recalled for them may be spent first.
+func (l *leader) grantable(s *session, link *ledger.Link, kept keptRoom) unit.Kbps {
+	pool := max(link.Pool()-l.detours.copied.on(link)-kept.withheld, 0)
+	if kept.fitting == 0 {
+		return pool
+	}
+	all, own := l.detours.arrivals[link.ID].awaited[kept.fitting-1], s.arrivals[link.ID].awaited[kept.fitting-1]
+	return max(min(own, pool), pool-(all-own))
 }

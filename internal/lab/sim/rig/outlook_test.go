@@ -157,7 +157,11 @@ func TestAPlannedOutageStrandsNothingAndWastesNoRoom(t *testing.T) {
 				s.advance()
 				ask(30)
 				s.advance()
-				if stranded := s.Node(east1).Edge().Stranded + s.Node(east2).Edge().Stranded; stranded > 0 || booked < unit.Gbps*95/100 {
+				excess := 0
+				if booked > unit.Gbps { // Two edges may each book the last of the room before they hear of each other.
+					excess = 1
+				}
+				if stranded := s.Node(east1).Edge().Stranded + s.Node(east2).Edge().Stranded; stranded > excess || booked < unit.Gbps*95/100 || booked >= unit.Gbps+7*unit.Mbps {
 					s.failf(check.WrongWay, "%d kbps were booked, and %d reservations are stranded", booked, stranded)
 				}
 				if slices.ContainsFunc(s.Plan().Nodes[west1].Paths, func(p plan.Path) bool { return len(p.Ahead) > 0 }) {
