@@ -59,7 +59,15 @@ A request pays one comparison for each of its links.
 
 The checker adds up every reservation that it knows to be live on the links that the newest plan gives its path, whether its edge is dead, has stranded it or has forgotten it. An admit must fit beside that, once its edge has been granted quota by a leader with that plan.
 Among the faults few links are full at such a moment, so each seed with an inventory also cuts a circuit under one edge's traffic in the healed cluster, while the others book all that they can. In 200 such seeds, 88 had admits beside moved traffic, 1,699 in all.
-Paths with `protect` lists are judged only by the stories and by the older staged cut.
+The first 1,600 fresh seeds had no such failure, but about 750 more with an inventory had three. A copy of chaos with almost no faults and six such cuts a seed then failed 16 of 500, for three causes.
+
+| Cause | Outcome |
+| --- | --- |
+| A bar was lifted once a move had asked for its room, and not once it held that. Others spent the slack that was being recalled for it. The model had this right, and the code did not. | Fixed, which left 13 of 500. `TestWhatAMoveHasAskedForIsKeptUntilItHoldsIt` has the rule, since a story for the race passed without the fix. |
+| [A slow edge booked a route that had no copy.](bugs/a-slow-edge-booked-a-route-that-had-no-copy.md) | Fixed. |
+| An edge was granted more between the reading of the books and the commit. | It is a known issue. The checker leaves out what such an edge then admits under its old plan. |
+
+Paths with `protect` lists are judged only by the stories and by the older staged cut. One story takes twelve random steps of cuts, repairs, deaths, lost disks and elections, and held in 300 seeds. 0.9.0 fails 4 of its first 20.
 
 ## What stays
 

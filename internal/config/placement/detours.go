@@ -105,17 +105,19 @@ func (b Books) charges(p *plan.Plan) charges {
 	return all
 }
 
-// reboundAll leaves out the paths for which the edge is charged nothing. If the edge counts for itself, a copy is only for a leader
-// that has yet to hear it. It then never falls until it ends, or every change of the edge's quota would cost a plan.
-func (c charges) reboundAll(node unit.NodeID, paths []plan.FormerPath, counts bool) (left []plan.FormerPath) {
+// reboundAll leaves out the paths for which the edge is charged nothing, unless it is about to hear of the detour. Their stewards grant it nothing
+// only while they are listed. If the edge counts for itself, a copy is only for a leader that has yet to hear it. It then never falls
+// until it ends, or every change of the edge's quota would cost a plan.
+func (c charges) reboundAll(d plan.Detour, paths []plan.FormerPath, edge progress) (left []plan.FormerPath) {
+	behind := d.Since.After(edge.follows)
 	charge := func(link unit.LinkID) (unit.Kbps, bool) {
 		held, read := c[link]
-		return held[node], read && held[node] != wire.Unknown
+		return held[d.Node], read && held[d.Node] != wire.Unknown
 	}
 	for _, was := range paths {
 		switch is := was.Rebound(charge); {
-		case is.Kbps == 0:
-		case counts && is.Kbps <= was.Kbps:
+		case is.Kbps == 0 && (d.ByProtection || edge.silent || !behind):
+		case !edge.silent && !behind && is.Kbps <= was.Kbps:
 			left = append(left, was)
 		default:
 			left = append(left, is)
@@ -197,9 +199,6 @@ type progress struct {
 	silent           bool
 }
 
-// counts reports whether the edge tells its stewards itself what a detour stands for.
-func (e progress) counts(d plan.Detour) bool { return !e.silent && !d.Since.After(e.follows) }
-
 func (b Books) progress(p *plan.Plan) map[unit.NodeID]progress {
 	all := map[unit.NodeID]progress{}
 	for _, books := range b {
@@ -230,7 +229,7 @@ func (b Books) revise(p *plan.Plan, detours []plan.Detour) (left []plan.Detour) 
 		if !d.Since.After(edges[d.Node].settled) || p.Nodes[d.Node].State == plan.Retired {
 			continue
 		}
-		if d.Paths = charges.reboundAll(d.Node, d.Paths, edges[d.Node].counts(d)); len(d.Paths) > 0 {
+		if d.Paths = charges.reboundAll(d, d.Paths, edges[d.Node]); len(d.Paths) > 0 {
 			left = append(left, d)
 		}
 	}

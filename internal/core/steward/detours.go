@@ -46,15 +46,18 @@ func (l *leader) hearCount(s *session, m *wire.Report) {
 		return
 	}
 	l.reviewCount(s)
-	if s.shorted && !l.plan.ReroutesAfter(s.node, s.count.Plan) { // The allocators learn its true quota from a full exchange.
+	if s.shorted && s.count.Plan == l.plan.Rank() { // The allocators learn its true quota from a full exchange.
 		s.shorted = false
 		l.restate(s)
 	}
 }
 
 // awaitsCount reports whether an edge is to get no more of a link until it has counted. On a former route that would outdate
-// the plan's copy, and on a new one it would be frozen beside that copy.
+// the plan's copy, and on a new one it would be frozen beside that copy. An edge that asks for a link which has left its paths has an old plan.
 func (l *leader) awaitsCount(s *session, link unit.LinkID) bool {
+	if _, sharer := slices.BinarySearch(l.plan.Sharers(link), s.node); !sharer {
+		return true
+	}
 	left := func(d plan.Detour) bool {
 		l.site.Pacer.Spend(work.Cost(len(d.Paths)) * work.Glance)
 		return d.Since.After(s.count.Plan) && slices.ContainsFunc(d.Paths, func(was plan.FormerPath) bool { return slices.Contains(was.Links, link) })

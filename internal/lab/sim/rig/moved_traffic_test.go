@@ -10,6 +10,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
 )
 
@@ -217,4 +218,46 @@ func TestAFenceFollowsItsPathUntilItEnds(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The edge holds nothing of the circuit at the cut, so there is no charge to copy. Its steward still hears it, and it gets no plan.
+func TestAnEdgeWithAnOldPlanGetsNoMoreOfARouteThatItsPathHasLeft(t *testing.T) {
+	scriptOn(t, twoHubs, 2, func(s *stage) {
+		s.expectKept(false, liveEast, s.vod("tv", 1000, 2*time.Minute))
+		blocking := s.ask(liveEast, call.Request{Op: call.List, Limit: 1}).Page.Reservations[0]
+		s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool {
+			return to == silentEast && !slices.ContainsFunc(wire.Parts(m), func(part wire.Message) bool { _, is := part.(*wire.Statement); return is })
+		}
+		s.orderOutage("EAST", false)
+		s.ask(liveEast, call.Request{Op: call.Release, ID: blocking.ID})
+		s.Run(time.Second)
+		if s.Node(silentEast).Plan().Version == s.Plan().Version {
+			s.fatalf("the edge has the plan")
+		}
+		if s.ask(silentEast, s.vod("tv", 400, time.Minute)).Outcome == call.OK {
+			s.expectRoomBesideFilm(liveWest, "after the edge has booked the cut circuit")
+		}
+	})
+}
+
+// The node that commits a reroute reads the books first, and the edge is granted more before the change arrives.
+func TestKnownIssueAGrantJustBeforeARerouteHasNoRoomUntilTheBooksAreReadAgain(t *testing.T) {
+	knownBreach(t, twoHubs, check.Overbooked, func(s *stage, late bool) {
+		const film = 700 * unit.Mbps
+		reroute := func() *plan.Plan {
+			next, _, err := placement.OrderOutages(s.Plan(), []placement.OutageOrder{{Name: "EAST"}}, "noc", s.Time())
+			if err != nil {
+				s.fatalf("%v", err)
+			}
+			return s.Rerouted(next)
+		}
+		next := reroute()
+		s.obtain(time.Second, "a film", silentEast, s.request("vod", film, 2*time.Minute))
+		if s.Machines[silentEast].PowerOff(); !late {
+			next = reroute()
+		}
+		s.enact(next)
+		s.Run(time.Second)
+		s.promise(s.roomAt(liveWest) <= unit.Gbps-film, check.Overbooked, "the west books the room that the film takes")
+	})
 }

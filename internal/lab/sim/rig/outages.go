@@ -21,8 +21,13 @@ func (c *Cluster) LeadersBooks() placement.Books {
 
 // Rerouted completes a plan that outages have made of the newest, as the node that orders changes does.
 func (c *Cluster) Rerouted(next *plan.Plan) *plan.Plan {
-	placement.CopyCharges(c.Plan(), next, c.LeadersBooks())
+	c.copyCharges(next)
 	return c.Unsigned(next)
+}
+
+func (c *Cluster) copyCharges(next *plan.Plan) {
+	placement.CopyCharges(c.Plan(), next, c.LeadersBooks())
+	c.Check.BooksRead(next)
 }
 
 // Unsigned marks a plan as one that the cluster makes by itself.
@@ -34,7 +39,7 @@ func (c *Cluster) Unsigned(next *plan.Plan) *plan.Plan {
 // Applied completes a plan that an admin has made of the newest, as the command does.
 func (c *Cluster) Applied(next *plan.Plan) *plan.Plan {
 	if next.Allows(plan.GrowthFeatures) {
-		placement.CopyCharges(c.Plan(), next, c.LeadersBooks())
+		c.copyCharges(next)
 	}
 	return next
 }
