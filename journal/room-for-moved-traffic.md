@@ -32,6 +32,7 @@ Only the last row was built here.
 ## Wrong guesses
 
 - **A fence's room was first withheld from everybody.** An edge with 40 sessions lost power, and its path then moved to a protection of its own. That link had a fence of 520 Mbps for idle slack, and now 520 more, so 16 sessions could not move and lapsed. The restored sessions are a part of the fenced traffic, and to move them adds none. A fence's room now bars new requests and yields to moves.
+- **A fence first followed any `protect` list that had moved within `max_ttl + lease`.** A chaos seed then lacked room for a fence of idle slack, 20 s after the repair. It now follows only if its incarnation may have missed the declaration, or the plan has a detour for the path.
 - **A class was first to be barred only when it did not fit at all.** An older script has 400 Mbps booked and 600 stranded on 1 Gbps, and demands that first-class calls get in. A steward does not know the class of a request, so the bar now begins at 95% for any class that has a more important one. A larger important request can still be refused below that, as it would be if the stranded were booked.
 - **A dead edge was dealt more slack beside its own copy,** 45 Mbps for 18, which failed an older story by 1 Mbps. An edge now gets nothing more of its former or its new links until it has counted. That also stops a slow edge from outgrowing its copy.
 - **The stranded were first shown as frozen.** A dry run adds what is frozen to what must move, and would have counted them twice.

@@ -131,9 +131,7 @@ func (s spill) add(former []FormerPath, routeOf func(*Path) []unit.LinkID) {
 // protected path that has a link which was lately declared down or up.
 func (p *Plan) FormerRoutes(node unit.NodeID, down, declared func(unit.LinkID) bool) (former []FormerPath) {
 	for _, d := range p.DetoursOf(node) {
-		if !d.ByProtection {
-			former = append(former, d.Paths...)
-		}
+		former = append(former, d.Paths...)
 	}
 	for _, path := range p.Nodes[node].Paths {
 		if len(path.Protect) == 0 || !slices.ContainsFunc(path.Links, declared) {

@@ -119,12 +119,16 @@ func (q *Accounts) fencedBehind() (map[unit.LinkID]unit.Kbps, bool) {
 	return q.plan.Spill(q.self, fenced, down), len(fenced) > 0
 }
 
-// latelyDeclared tells the links whose states may have moved something that is still fenced.
+// latelyDeclared tells the links whose states may have moved something that is still fenced. An incarnation that was in touch
+// for a while after a declaration has moved its reservations, or else the plan has a detour for them.
 func (q *Accounts) latelyDeclared() func(unit.LinkID) bool {
+	const settling = 2 * time.Second
 	lately := map[unit.LinkID]bool{}
 	for _, a := range q.accounts {
 		for _, state := range q.edge.LinkStates(a.Group.Steward) {
-			lately[state.Link] = state.Down || q.clock.Now().Sub(state.At) < max(q.plan.Reach, q.plan.MaxTTL+q.plan.Lease)
+			missed := func(f wire.Fence) bool { return f.Renewed < state.At.Add(settling) }
+			recent := state.Down || q.clock.Now().Sub(state.At) < max(q.plan.Reach, q.plan.MaxTTL+q.plan.Lease)
+			lately[state.Link] = recent && (len(a.fences.list) == 0 || slices.ContainsFunc(a.fences.list, missed))
 		}
 	}
 	return func(l unit.LinkID) bool { return lately[l] }

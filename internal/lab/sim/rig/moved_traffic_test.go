@@ -10,6 +10,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
 )
@@ -259,5 +260,21 @@ func TestKnownIssueAGrantJustBeforeARerouteHasNoRoomUntilTheBooksAreReadAgain(t 
 		s.enact(next)
 		s.Run(time.Second)
 		s.promise(s.roomAt(liveWest) <= unit.Gbps-film, check.Overbooked, "the west books the room that the film takes")
+	})
+}
+
+// The fence on the protection holds only idle slack, since the edge had moved everything back long before.
+func TestAFenceDoesNotFollowACutThatItsEdgeHadLeftBehind(t *testing.T) {
+	scriptOn(t, protectedHubs, 2, func(s *stage) {
+		s.declare("EAST/east", true)
+		s.declare("EAST/east", false)
+		s.Run(30 * time.Second)
+		s.forgetFilm()
+		s.Run(time.Second)
+		for _, books := range s.LeadersBooks() {
+			if i := slices.IndexFunc(books.Links, func(l view.Link) bool { return l.Detoured > 0 }); i >= 0 {
+				s.failf(check.Leaked, "room is kept: %+v", books.Links[i])
+			}
+		}
 	})
 }
