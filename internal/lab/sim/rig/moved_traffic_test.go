@@ -28,11 +28,11 @@ func (s *stage) bookFilm() call.Request {
 	return r
 }
 
-// expectRoomBesideFilm demands that an edge can book something, and none of the film's room.
-func (s *stage) expectRoomBesideFilm(edge unit.NodeID, when string) {
+// expectRoomBesideFilm demands that the west can book something, and none of the film's room.
+func (s *stage) expectRoomBesideFilm(when string) {
 	s.t.Helper()
-	if room := s.roomAt(edge); room == 0 || room > unit.Gbps-silentUse {
-		s.failf(check.Overbooked, "%s, n%d books %d kbps beside the film", when, edge, room)
+	if room := s.roomAt(liveWest); room == 0 || room > unit.Gbps-silentUse {
+		s.failf(check.Overbooked, "%s, the west books %d kbps beside the film", when, room)
 	}
 }
 
@@ -96,7 +96,7 @@ func TestAStrandedFilmKeepsItsRoomUntilItEnds(t *testing.T) {
 
 				s.Machines[silentEast].Kill()
 				s.changeLeaderOf(wayRound)
-				s.expectRoomBesideFilm(liveWest, "under a leader that has never heard the film's edge")
+				s.expectRoomBesideFilm("under a leader that has never heard the film's edge")
 
 				s.Start(silentEast)
 				s.Run(3 * time.Second)
@@ -179,7 +179,7 @@ func TestAPathThatIsRemovedAndReturnsHasRoomForADeadEdge(t *testing.T) {
 			s.Run(time.Second)
 			s.settleDetours()
 		}
-		s.expectRoomBesideFilm(liveWest, "once the path is back")
+		s.expectRoomBesideFilm("once the path is back")
 	})
 }
 
@@ -209,7 +209,7 @@ func TestAFenceFollowsItsPathUntilItEnds(t *testing.T) {
 				s.forgetFilm()
 				c.cut(s)
 				s.settleDetours()
-				s.expectRoomBesideFilm(liveWest, "after the cut")
+				s.expectRoomBesideFilm("after the cut")
 				s.Run(2*time.Minute + 25*time.Second)
 				s.settleDetours()
 				s.expectRoom(liveWest, unit.Gbps, "once the fence has ended")
@@ -236,7 +236,7 @@ func TestAnEdgeWithAnOldPlanGetsNoMoreOfARouteThatItsPathHasLeft(t *testing.T) {
 			s.fatalf("the edge has the plan")
 		}
 		if s.ask(silentEast, s.vod("tv", 400, time.Minute)).Outcome == call.OK {
-			s.expectRoomBesideFilm(liveWest, "after the edge has booked the cut circuit")
+			s.expectRoomBesideFilm("after the edge has booked the cut circuit")
 		}
 	})
 }
