@@ -104,6 +104,7 @@ A story is listed once, under the subject of its title.
 - [A crash at the end of a brief cut left a listing stranded](listing-stranded-after-a-crash.md)
 - [A cut ended sessions for want of memory](a-cut-ended-sessions-for-want-of-memory.md)
 - [A failed scrape ended an outage](a-failed-scrape-ended-an-outage.md)
+- [A slow edge booked a route that had no copy](a-slow-edge-booked-a-route-that-had-no-copy.md)
 - [A fence stayed on the cut circuit](a-fence-stayed-on-the-cut-circuit.md)
 - [A fleet that is put back forgets a `link-down` (open)](put-back-forgets-link-down.md)
 - [A Go client's refused sessions starved its sound ones](refused-sessions-starve-sound-ones.md)
