@@ -71,10 +71,10 @@ func (s *stream) dropUpTo(pos unit.Position) {
 
 // find returns how many of the frames a log has that ends at a point, if the rest would follow it.
 func (s *stream) find(p wire.Point) (frames int, found bool) {
-	switch {
-	case p == wire.Point{}:
+	switch p {
+	case wire.Point{}:
 		return 0, false
-	case p == s.before:
+	case s.before:
 		return 0, true
 	}
 	for i := range s.frames {

@@ -3,7 +3,9 @@ package chaos
 import (
 	"time"
 
+	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -12,13 +14,14 @@ import (
 const halvesOutlived = "replaced halves that met their pairs again"
 
 // outliveLeader cuts a leader off while callers go on asking it, so that its log is longer than its successor's will be.
+// Even a read takes a frame.
 func (t *trial) outliveLeader() bool {
 	leader, other, paired := t.hotPair()
 	if !paired || !leader.Running() || !t.mayReplace(leader) {
 		return false
 	}
-	for range pick(t.rand, 10, 100, 400) {
-		t.later(t.between(time.Millisecond, 900*time.Millisecond), func() { t.AskOn(leader, t.drawRequest(leader), nil) })
+	for range pick(t.rand, 10, 400, 400) {
+		t.later(t.between(time.Millisecond, 900*time.Millisecond), func() { t.AskOn(leader, request{Op: call.Get, ID: "none"}, nil) })
 	}
 	t.outlive(leader, other)
 	return true
@@ -43,7 +46,7 @@ func (t *trial) outlive(old, leader *world.Machine) {
 		}
 		next := t.Machines[old.ID]
 		t.startAfter(next, time.Millisecond)
-		t.later(t.between(100*time.Millisecond, time.Second), func() { t.reunite(old, next, leader) })
+		t.later(t.between(50*time.Millisecond, 400*time.Millisecond), func() { t.reunite(old, next, leader) })
 	})
 }
 
@@ -58,16 +61,20 @@ func (t *trial) reunite(old, next, leader *world.Machine) {
 	if t.chance(0.3) {
 		return
 	}
+	t.hideTwins(2 * time.Second)
 	old.Shuns = []unit.NodeID{leader.ID} // It hears from home that it is deposed.
-	t.later(t.between(100*time.Millisecond, 600*time.Millisecond), func() {
+	t.later(t.between(100*time.Millisecond, 300*time.Millisecond), func() {
 		outside := t.Others(old.ID, leader.ID)
-		leader.Shuns, next.Shuns, old.Shuns = outside, []unit.NodeID{leader.ID}, t.Others(old.ID)
-		t.later(pick(t.rand, t.moment(), t.between(time.Second, 6*time.Second)), func() { // After some seconds, the leader has no word of a twin to pass on.
-			old.Shuns = outside
-			t.later(t.between(500*time.Millisecond, 2*time.Second), func() {
-				t.audit(leader)
-				leader.Shuns, next.Shuns, old.Shuns = nil, nil, nil
-			})
-		})
+		leader.Shuns, next.Shuns, old.Shuns = outside, []unit.NodeID{leader.ID}, outside
+		t.later(t.between(time.Second, 2*time.Second), func() { leader.Shuns, next.Shuns, old.Shuns = nil, nil, nil })
 	})
+}
+
+// hideTwins loses all word by which a machine could learn of its successor, for a while. The logs must then tell the two apart.
+func (t *trial) hideTwins(d time.Duration) {
+	blocked, until := t.Net.Blocked, t.Now()+d
+	t.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+		_, shows := m.(*wire.Alive)
+		return shows && t.Now() < until && !t.calm || blocked(from, to, m)
+	}
 }

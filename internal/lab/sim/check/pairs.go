@@ -104,11 +104,12 @@ func (c *Checker) followPair(p *process) {
 	}
 	p.settleReadings()
 	own, theirs := p.view.Pair, c.View(other)
+	leadsPair := theirs.Pair != nil && theirs.Pair.Paired && theirs.Pair.Leads && theirs.Saved.Number == p.edge.newest // A twin may have deposed it.
 	switch paired := own != nil && own.Paired; {
 	case p.overtaken(): // It can leave nobody behind, and its successor would keep the excuse for as long as that leads.
 	case p.decided() && !paired:
 		c.ExcuseOn(other)
-	case paired && !p.decided() && theirs.Pair != nil && theirs.Pair.Paired && theirs.Pair.Leads && p.view.Saved.Compare(theirs.Saved) >= 0:
+	case paired && !p.decided() && leadsPair && p.view.Saved.Compare(theirs.Saved) >= 0:
 		delete(c.excuses, p.machine)
 		delete(c.insisting, p.machine)
 	}
