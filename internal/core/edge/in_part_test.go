@@ -64,16 +64,27 @@ func TestAsManySessionsRenewAsFitBesideTheFence(t *testing.T) {
 }
 
 func TestAsManySessionsRenewAsFitTheirClassLimit(t *testing.T) {
-	c := newCluster(t, network{classes: "[{id: call}, {id: tv, up_to: 50%}]"})
-	held := c.openSessions("bare", 30, inClass("tv"))
-	c.doubt()
-	renewed := c.renewSome(held)
-	for _, limit := range c.node(0).Plan().Limits {
-		if limit.Link == mainLink {
-			c.expectRoomUsed(limit.ID, limit.Capacity, len(renewed))
+	for seed := range uint64(10) {
+		c := startCluster(t, network{classes: "[{id: call}, {id: tv, up_to: 50%}]"}, 0, seed)
+		held, renewed := c.openSessions("bare", 30, inClass("tv")), 0
+		c.doubt()
+		for _, r := range held {
+			a := c.ask(0, extending(r))
+			if a.Reason == call.QuotaOnItsWay { // The last of the room may have to be recalled from another edge.
+				c.Run(a.RetryAfter)
+				a = c.ask(0, extending(r))
+			}
+			if a.Outcome == call.OK {
+				renewed++
+			}
 		}
+		for _, limit := range c.node(0).Plan().Limits {
+			if limit.Link == mainLink {
+				c.expectRoomUsed(limit.ID, limit.Capacity, renewed)
+			}
+		}
+		c.must(0, c.reserve("bare", sessionRate, inClass("call")))
 	}
-	c.must(0, c.reserve("bare", sessionRate, inClass("call")))
 }
 
 func TestTheMostImportantClassRenewsFirstAfterABreak(t *testing.T) {
