@@ -43,6 +43,13 @@ What went wrong on the way:
 - A standby that spoke once a second let the old machine draw the leader's frames for over 0.4 s, so the pair parted. A standby now speaks with every beat, and does not answer frames that are for another shift.
 - The wait was sent as a ground that feature version 7 lacks, which chaos found in 9 of 600 seeds. There is no wait at that version.
 
+## Chaos
+
+Two plots replace a half that runs on. Their first version did not catch the old `NeedsBase` in 96 seeds with pairs, since the old machine exited before its tail mattered. They now lose all word of twins for 2 s, and caught it within 81.
+
+The checker no longer forgives a pair's break because a replaced machine may have spoken, nor excuses every machine of a pair that has parted. It still lets a replaced machine go on alone, since one that is cut off can learn nothing. It also still excuses the disks that a new run leaves behind.
+Seed 822000391 then showed a false alarm that was older: a standby lost its excuse because it matched a leader that a twin had already deposed. That leader must now have the newest run.
+
 ## Cost
 
 - An edge whose disk is not its first sends two or three small messages a second. After a restore of a whole fleet, every edge does.
@@ -51,4 +58,4 @@ What went wrong on the way:
 
 ## What is left
 
-An old machine still evicts its successor if the two disks are equally old: exact clones, or two installations of the folder that `init` made. It also does if no node that it reaches has heard the successor for 1.5 s, as when that is rebooting. The successor takes the edge back at its next start, since its disk is still the newer. A replaced machine that is cut off from everybody cannot learn anything, and goes on as [the limits](../docs/concepts/limits.md#no-machine-runs-twice) say.
+An old machine still evicts its successor if the two disks are equally old: exact clones, or two installations of the folder that `init` made. So it does if its disk was wiped, and it first ran on that after the successor had started. It also does if no node that it reaches has heard the successor for 1.5 s, as when that is rebooting. The successor takes the edge back at its next start, since its disk is still the newer. A replaced machine that is cut off from everybody cannot learn anything, and goes on as [the limits](../docs/concepts/limits.md#no-machine-runs-twice) say.
