@@ -107,6 +107,9 @@ func (l *Log) Due() bool { return l.needed > l.written }
 // Busy reports whether a frame is on its way to the disk.
 func (l *Log) Busy() bool { return len(l.flights) > l.stored }
 
+// Unsaved counts the frames that the disk has yet to sync.
+func (l *Log) Unsaved() int { return len(l.flights) - l.stored }
+
 // Next returns the position of the frame that is being filled.
 func (l *Log) Next() unit.Position { return l.next }
 

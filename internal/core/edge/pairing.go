@@ -99,9 +99,15 @@ func (r *Runner) ReceivePartner(from unit.NodeID, m wire.Message) {
 	case r.edge != nil && r.edge.mustBreakFor(m):
 		r.env.Note("an operator has declared that the disk of the edge's other machine was put back, so this one may have gone back too")
 		r.DeclarePutBack()
+	case r.judging != nil:
+		r.judging.HearOtherHalf(m)
+		r.heedVerdict()
 	case r.edge != nil:
 		r.edge.hearPair(from, m)
 	case r.standby != nil:
+		if r.starting != nil {
+			r.starting.HearOtherHalf(m)
+		}
 		r.reviewStart()
 		if r.standby.Receive(m); r.standby.Led() && !r.standby.Starting && !r.standby.Insists {
 			r.starting, r.half.deposals, r.half.deposed = nil, 0, false

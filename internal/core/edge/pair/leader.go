@@ -44,6 +44,9 @@ const (
 	probation = time.Second
 )
 
+// MostAhead is how many frames a standby may have that its leader's disk lacks. Any more show that this disk has gone back.
+const MostAhead = 1
+
 // Stance is what the next process of the same run must know of its pairing. It is kept in the boot mark.
 type Stance struct {
 	Wanted wire.Pairing `pb:"1" since:"8"`
@@ -357,9 +360,9 @@ func (l *Leader) send(now unit.Mono) unit.Mono {
 	if l.silent > beatsToDrop {
 		l.lose()
 	}
-	frames := len(l.stream.frames)
+	frames := len(l.stream.frames) - max(0, log.Unsaved()-MostAhead)
 	if log.Sealed() && log.Busy() { // A closed log is believed wherever it lies, so no process may be able to resume its run.
-		frames--
+		frames = min(frames, len(l.stream.frames)-1)
 	}
 	news := l.told.waits != log.Mirrored() || l.told.paired != l.Paired()
 	l.told.waits, l.told.paired = log.Mirrored(), l.Paired()

@@ -90,7 +90,7 @@ func (o *other) overtook(m *wire.Mirror) bool {
 // NewStandby begins a shift with the log that the disk has. SetFit must follow.
 func NewStandby(c StandbyConfig, log *durable.Replayed) *Standby {
 	s := &Standby{c: c, log: log}
-	if last, ok := log.Last(); ok && !c.Littered {
+	if last, ok := log.Last(); ok && !c.Littered && !log.Marked {
 		s.has, s.synced = wire.PointOf(last), wire.PointOf(last)
 	}
 	return s
@@ -161,6 +161,8 @@ func (s *Standby) hearLeader(m *wire.Mirror) {
 	case m.For != s.c.Shift:
 	case m.After != has, has == wire.Point{} && !m.Afresh, s.c.Unsaved() > len(s.unsaved):
 		s.owes, s.refuse = true, m.Attempt
+	case m.Afresh && m.Waits && s.log.Marked: // Any copy of that log passes for complete, so home must strike this machine off first.
+		s.refuse = m.Attempt
 	case m.Afresh && len(m.Parts) == 0:
 	default:
 		s.take(m)

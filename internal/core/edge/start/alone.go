@@ -3,6 +3,7 @@ package start
 import (
 	"headroom/internal/core/edge/record"
 	"headroom/internal/core/lineage"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 )
@@ -19,6 +20,12 @@ func (m *Machine) keepsAccounts() bool {
 	isOpen := (kind == view.BoundDisk || kind == view.MarkedLog) && !d.InPlace && !d.Marked && !d.Littered
 	hasItsPlan := !d.PlanWentBack && !own.Plan.After(m.plan.Rank())
 	return own.Holders.Only(m.self, m.c.Machine) && isOpen && hasItsPlan && d.stayedUnder(own) && own.Trusted && m.trusted() && m.plan.LeaseOf(m.self) > 0
+}
+
+// reviewQuestions has a start that may go on alone ask without a number. A later plan or an operator may make it one.
+func (m *Machine) reviewQuestions() {
+	m.asksEarly = m.asksEarly || m.phase <= judging && m.keepsAccounts()
+	m.asksOtherHalf = m.asksEarly && m.c.Partner != nil && m.plan.Allows(plan.MendedFeatures)
 }
 
 // aloneAt is when the edge may go on without a verdict, or Never. After a crash of such a run the witnesses have had their time already.

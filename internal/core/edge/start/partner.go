@@ -1,6 +1,7 @@
 package start
 
 import (
+	"headroom/internal/core/edge/pair"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -16,6 +17,23 @@ type Partner interface {
 	Outdated(newest unit.RunNumber) // It takes the news that another run has taken a number since.
 	AskAnew() (waits bool)          // It forgets the other's word from before this start's number, and reports whether a later one may yet come.
 	MayBreak() bool                 // It reports whether the other is known to have no better log, or has been given up.
+}
+
+// HearOtherHalf takes the other machine for a witness against a log that only this one could continue. A later run of its
+// own may never have checked in, so that only keeps the edge from going on alone.
+func (m *Machine) HearOtherHalf(message wire.Message) {
+	said, ok := message.(*wire.Mirrored)
+	if !ok || !m.asksOtherHalf || m.phase >= saving {
+		return
+	}
+	switch last, end := m.own.Lineage.Numbered(), said.End; {
+	case end.Reaches(last.Plus(pair.MostAhead + 1)):
+		m.otherHalf = end.Plus(-pair.MostAhead)
+	case end.Number > last.Number:
+		m.doubted = true
+	}
+	m.heardOtherHalf = true
+	m.heedWitnesses()
 }
 
 // Fit reports whether the start would continue the disk's log, as far as no other node objects.

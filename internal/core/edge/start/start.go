@@ -133,7 +133,8 @@ func New(c Config) *Machine {
 	}
 	m.SetPlan(c.Plan)
 	m.out.AloneAt = m.waitUntil
-	m.asksEarly, m.early = m.keepsAccounts(), map[unit.NodeID]unit.Mark{}
+	m.early = map[unit.NodeID]unit.Mark{}
+	m.reviewQuestions()
 	m.noteAlone(own)
 	own.Backups = own.Backups.WithPrivateSecret(c.Disk.Secret)
 	awaitsNumber := m.home != nil && m.out.From.Number == 0
@@ -197,6 +198,11 @@ func (m *Machine) Receive(from unit.NodeID, message wire.Message) {
 	if m.register != nil && Supersedes(message, m.run) {
 		m.phase = superseded
 	}
+	m.heedWitnesses()
+}
+
+// heedWitnesses acts on what they have said against the disk's log, if that cannot wait for the verdict.
+func (m *Machine) heedWitnesses() {
 	if own := m.own.Lineage; m.phase < saving && !m.wentBack && !m.c.Disk.Salvaged && len(own) > 0 && m.contradict(own) {
 		switch m.wentBack = m.shouldHaveAll(); {
 		case m.alone: // The run has the log, and must end before anything else is written to it.
@@ -212,14 +218,14 @@ func (m *Machine) Receive(from unit.NodeID, message wire.Message) {
 }
 
 // Stop notes a disk that is in its place, which no start could tell once the folder has been moved, and what the boot mark
-// proves, which none could after a reboot. A log that follows another's may yet grow, so neither note would stay true of it.
+// proves, which none could after a reboot. A half's log may not grow after such a note, so only a half that needs one writes it.
 func (m *Machine) Stop() {
 	d, own := &m.c.Disk, m.c.Own.State
 	switch kind := d.judge(own, true).Kind; {
-	case m.phase > judging, m.c.Partner != nil:
-	case kind == view.MarkedLog:
+	case m.phase > judging, m.c.Partner != nil && (m.trusted() || !m.plan.Allows(plan.MendedFeatures)):
+	case kind == view.MarkedLog, kind == view.Mirrored:
 		m.c.Write(record.Marked())
-	case kind == view.BoundDisk && d.Stayed():
+	case kind == view.BoundDisk && d.Stayed() && m.c.Partner == nil:
 		m.c.Write(record.InPlace())
 	}
 }
@@ -237,6 +243,7 @@ func (m *Machine) Flush() unit.Mono {
 	now := m.c.Clock.Mono()
 	m.now = now
 	m.reviewGround()
+	m.reviewQuestions()
 	for stuck := false; !stuck; {
 		next := m.step()
 		stuck, m.phase = next == m.phase, next

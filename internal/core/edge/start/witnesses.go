@@ -70,6 +70,10 @@ type witnesses struct {
 	earlyAt   unit.Mono
 	doubted   bool // One has spoken against the log, and only home could check its word.
 
+	// So is the other half of a pair.
+	asksOtherHalf, heardOtherHalf bool
+	otherHalf                     unit.Mark
+
 	// These come with the run's number.
 	register  *wire.Register
 	search    *backup.Search
@@ -260,7 +264,7 @@ func (w *witnesses) heardEnough() bool {
 		return true
 	}
 	_, all := w.search.Witnesses()
-	return all && !slices.ContainsFunc(w.stewards, w.unheard)
+	return all && w.asksOtherHalf == w.heardOtherHalf && !slices.ContainsFunc(w.stewards, w.unheard)
 }
 
 // heard lists how far each witness says that the log got.
@@ -274,7 +278,7 @@ func (w *witnesses) heard() (marks []unit.Mark) {
 			marks = append(marks, Testimony(s.said.Standing))
 		}
 	}
-	return append(slices.AppendSeq(marks, maps.Values(w.early)), w.marked, w.told)
+	return append(slices.AppendSeq(marks, maps.Values(w.early)), w.marked, w.told, w.otherHalf)
 }
 
 func (w *witnesses) contradict(log lineage.Lineage) bool {

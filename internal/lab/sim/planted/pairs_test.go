@@ -51,6 +51,12 @@ var pairBugs = []bug{
 
 	{"of two halves that can only break, the shorter log does", check.WorseLog, byPairs,
 		"edge/pair/standby.go", "return cmp.Or(s.End().Compare(theirs.End), ownNodeFirst) > 0", "if BUG { return cmp.Or(theirs.End.Compare(s.End()), ownNodeFirst) > 0 }; return cmp.Or(s.End().Compare(theirs.End), ownNodeFirst) > 0"},
+	{"of two halves that can only break, the shorter log does", "", "",
+		"edge/start/start.go", "if otherIsBetter {", "if !BUG && otherIsBetter {"},
+	{"a break does not ask a half that was left behind", check.Lost, "TestABreakTakesTheBetterLogOfAHalfThatWasLeftBehind",
+		"edge/start/partner.go", "end, known := m.c.Partner.OtherLog()", "end, known := m.c.Partner.OtherLog(); if BUG { return false, true }"},
+	{"a log that was not fit passes for proven once its refill has begun", check.Lost, "TestAnOldLogThatOutlastsARefillIsStillOld",
+		"edge/pair/standby.go", "s.write(replaced.Frame(), written{}, m.Twice)", "if !BUG { s.write(replaced.Frame(), written{}, m.Twice) }"},
 	{"home checks in a half whose number it has given to the other", check.NeedlessBreak, "TestAHalfWhoseNumberIsAnothersIsNotCheckedIn",
 		"steward/session.go", "if l.gaveNumberAway(", "if !BUG && l.gaveNumberAway("},
 	{"a half goes on although the other has its number", check.NeedlessBreak, "TestOfTwoHalvesWithOneNumberOnlyTheRegisteredOneRuns",

@@ -36,7 +36,7 @@ var trapBugs = []bug{
 		"edge/start/start.go", "!m.c.Clock.Trusted() || m.c.Unsaved()", "!BUG && !m.c.Clock.Trusted() || m.c.Unsaved()"},
 	{"home is found only through links", check.Stuck, byChaos,
 		"edge/start/witnesses.go", "if home, ok := p.Home(w.self); ok {", "if home, ok := p.Home(w.self); ok && (!BUG || slices.ContainsFunc(p.Links, func(l plan.Link) bool { return l.Steward == home && slices.Contains(l.Sharers, w.self) })) {"},
-	{"a resumed process counts on the backups of the plan", check.FalseCopy, "TestAStoppedBackupSecuresNoStopUntilHomeHasClearedIt",
+	{"a resumed process counts on the backups of the plan", check.FalseCopy, "TestAStoppedBackupIsFedButNotCaughtUpUntilHomeHasClearedIt",
 		"backup/shipper.go", "slices.Contains(s.roll.Cleared, t.node)", "(BUG || slices.Contains(s.roll.Cleared, t.node))"},
 	{"a stopped backup is never waited for", check.WorseLog, "TestABreakWaitsForAStoppedBackupThatHasTheBestCopy",
 		"backup/search.go", "b.At.Compare(", "!BUG && b.At.Compare("},

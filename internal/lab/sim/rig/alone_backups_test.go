@@ -18,10 +18,6 @@ import (
 
 func atEitherOutpost(t *testing.T, story func(c *outpost)) {
 	t.Run("with steward machines", func(t *testing.T) { atOutpost(t, plan.TrustAlways, story) })
-	withoutStewardMachines(t, story)
-}
-
-func withoutStewardMachines(t *testing.T, story func(c *outpost)) {
 	t.Run("without", func(t *testing.T) {
 		net := func() *topology.Topology {
 			net := outposts(plan.TrustAlways)()
@@ -68,7 +64,7 @@ func (c *outpost) expectLive(r call.Request) {
 
 func TestWhatAnEdgeAnswersAloneOutlastsItsDisk(t *testing.T) {
 	for _, reboots := range []int{1, 3} {
-		withoutStewardMachines(t, func(c *outpost) {
+		atEitherOutpost(t, func(c *outpost) {
 			c.onlyReaches(c.backups()...)
 			var admitted []call.Request
 			for range reboots {
@@ -91,7 +87,7 @@ func TestWhatAnEdgeAnswersAloneOutlastsItsDisk(t *testing.T) {
 
 // Its start has sealed the first backup, and waits a second for the other.
 func TestAnEdgeThatHasGoneOnAloneShipsPastItsOwnSeal(t *testing.T) {
-	withoutStewardMachines(t, func(c *outpost) {
+	atEitherOutpost(t, func(c *outpost) {
 		c.onlyReaches(c.backups()[0])
 		c.reboot(time.Second)
 		usual, sealed := c.Net.Blocked, false
@@ -129,7 +125,7 @@ func TestAnOldDiskWaitsForItsHomeBesideABackupThatKnowsBetter(t *testing.T) {
 
 // The snapshot breaks the operator's word, so only its Releases are asked for.
 func TestTheCopyOfWhatASnapshotWritesAloneOutranksNoOther(t *testing.T) {
-	withoutStewardMachines(t, func(c *outpost) {
+	atEitherOutpost(t, func(c *outpost) {
 		lagging, current := c.backups()[0], c.backups()[1]
 		c.onlyReaches(current)
 		c.Run(100 * time.Millisecond)

@@ -2,6 +2,7 @@ package rig_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -165,6 +166,59 @@ func TestALogThatWasBeingReplacedIsThereForABreak(t *testing.T) {
 	})
 }
 
+// The boot mark vouches for a disk once a refill has begun on it.
+func TestAnOldLogThatOutlastsARefillIsStillOld(t *testing.T) {
+	couples(t, plan.TrustNever, func(c *couple) {
+		c.keepMany()
+		c.strikeStandbyOff()
+		c.interruptRefill(func() { c.StartOn(c.standby) })
+		fit := false
+		c.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool {
+			said, ok := m.(*wire.Mirrored)
+			fit = fit || ok && from == c.standby.ID && said.Fit
+			return is[*wire.Mirror](m)
+		}
+		c.Run(2 * time.Second)
+		c.promise(!fit, check.Lost, "the standby says that it could continue a log which has been through a power loss")
+	})
+}
+
+func TestACleanRebootOfAHalfThatWaitsForHomeCostsNothing(t *testing.T) {
+	couples(t, plan.TrustNever, func(c *couple) {
+		heal := c.Isolate(c.site())
+		c.keep()
+		c.own.PowerOff()
+		c.Check.ExcuseOn(c.own)
+		c.Run(2 * time.Second)
+		c.stop(c.standby.ID)
+		c.standby.PowerOff()
+		c.StartOn(c.standby)
+		heal()
+		c.serves(5*time.Second, "the standby takes over")
+		c.StartOn(c.own)
+		c.pairsAgain()
+		c.hasLostNothing(0)
+	})
+}
+
+// Otherwise a snapshot from that stop would take over without what the two have confirmed since.
+func TestAHalfThatHasStoppedSoConfirmsNothingUntilHomeHasPairedItAgain(t *testing.T) {
+	couples(t, plan.TrustNever, func(c *couple) {
+		heal := c.Isolate(c.site())
+		c.keep()
+		c.own.Kill()
+		c.Run(2 * time.Second)
+		c.stop(c.standby.ID)
+		c.StartOn(c.standby)
+		c.StartOn(c.own)
+		c.confirmsNothing(c.own, 3*time.Second)
+		heal()
+		c.serves(5*time.Second, "the pair serves")
+		c.pairsAgain()
+		c.hasLostNothing(0)
+	})
+}
+
 func TestAHalfThatIsDeclaredPutBackHasItsEdgeBreakOnce(t *testing.T) {
 	declare := func(c *couple, m *world.Machine) {
 		c.stop(m.ID)
@@ -196,5 +250,31 @@ func TestAHalfThatIsDeclaredPutBackHasItsEdgeBreakOnce(t *testing.T) {
 			c.pairsAgain()
 			c.hasLostNothing(1)
 		})
+	})
+}
+
+// The standby follows, but home is away and so never lists it. The backups get nothing either.
+func TestAnOldDiskHeedsAnotherHalfThatKnowsBetter(t *testing.T) {
+	couples(t, plan.TrustAlways, func(c *couple) {
+		usual := c.Net.Blocked
+		c.strikeStandbyOff()
+		c.Net.Blocked = usual
+		heal := c.Isolate(c.site())
+		c.within(time.Minute, "the edge knows that it is cut off", func() bool {
+			return !slices.ContainsFunc(c.Check.View(c.own).Accounts, func(a view.Account) bool { return !a.CutOff })
+		})
+		c.StartOn(c.standby)
+		c.Run(time.Second)
+		putBack := c.snapshot(c.own.ID)
+		for range 3 {
+			c.keep()
+		}
+		c.Run(time.Second)
+		putBack()
+		c.StartOn(c.own)
+		c.confirmsNothing(c.own, 2*aloneWithin)
+		heal()
+		c.pairsAgain()
+		c.hasLostNothing(1)
 	})
 }

@@ -248,20 +248,21 @@ func (s *trap) breakWithoutIt() {
 	}
 }
 
-// A break would not wait for it, so the edge must not say that a new folder could take over.
-func TestAStoppedBackupSecuresNoStopUntilHomeHasClearedIt(t *testing.T) {
+// A break would not wait long for it, so the edge must not say that it could restore the log.
+func TestAStoppedBackupIsFedButNotCaughtUpUntilHomeHasClearedIt(t *testing.T) {
 	playTrap(t, func(s *trap) {
 		s.stopBackup()
 		s.edge.Kill()
 		s.block(ofType[*wire.ListBackups], aboutCopiesWith(s.backups[0]))
 		s.StartOn(s.edge)
 		s.hold(s.edge.ID, unit.Mbps, trapTTL)
+		saved := s.Check.View(s.edge).Saved
 		s.Run(3 * time.Second)
-		process, stopped := s.Node(s.edge.ID), false
-		s.edge.Stop(func() { stopped = true })
-		s.within(time.Minute, "it stops", func() bool { return stopped })
-		if process.Unbacked() == nil {
-			s.failf(check.FalseCopy, "the stop counts on a copy that home knows as stopped")
+		if has := s.BackedUp(s.edge.ID, s.backups[1]); has.Compare(saved) < 0 {
+			s.failf(check.Lost, "its copy ends at %+v, and the admit at %+v", has, saved)
+		}
+		if s.Check.View(s.edge).Backups[1].CaughtUp {
+			s.failf(check.FalseCopy, "the edge counts on a copy that home knows as stopped")
 		}
 	})
 }
