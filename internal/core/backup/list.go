@@ -51,9 +51,10 @@ func (r *roll) lists(node unit.NodeID) bool {
 	return slices.ContainsFunc(r.Wanted.Backups, func(l wire.Listing) bool { return l.Node == node })
 }
 
-// homeLists reports whether every start will ask a node. One that has been fed or given up before has stayed on home's list.
+// homeLists reports whether every start will ask a node. One that was fed before it stopped has stayed on home's list, and no
+// break takes less than that without it. One that was given up must be cleared first, since a break would take even an empty log.
 func (r *roll) homeLists(node unit.NodeID) bool {
-	hasStopped := func(l wire.Listing) bool { return l.Node == node && (l.At != unit.Mark{} || l.GivenUp.By != 0) }
+	hasStopped := func(l wire.Listing) bool { return l.Node == node && l.At != unit.Mark{} }
 	return slices.Contains(r.Cleared, node) || slices.ContainsFunc(r.Wanted.Backups, hasStopped)
 }
 

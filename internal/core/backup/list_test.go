@@ -59,6 +59,23 @@ func TestAStoppedBackupIsFedButNotCountedOnUntilHomeHasClearedIt(t *testing.T) {
 	}
 }
 
+func TestABackupThatWasGivenUpGetsNothingUntilHomeHasClearedIt(t *testing.T) {
+	w := backedUp(t, first, second)
+	had := w.hosts[second].has()
+	w.dark[second] = true
+	w.takeNumber()
+	w.search.GiveUp(second)
+	c, _ := w.choose(unit.Mark{}, 3*time.Second)
+	w.begin(c.End)
+	w.run(time.Second)
+	w.dark[second], w.dark[home] = false, true
+	w.run(time.Second)
+	w.restate(2)
+	if w.run(2 * time.Second); w.hosts[second].has() != had {
+		t.Errorf("its copy ends at %+v, and no start would wait for it", w.hosts[second].has())
+	}
+}
+
 func TestHomeHearsOfAStopOnlyOnceItIsLogged(t *testing.T) {
 	w := backedUp(t, first, second)
 	w.dark[second], w.hosts[owner].stalled = true, true

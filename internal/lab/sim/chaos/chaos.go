@@ -266,7 +266,6 @@ func (t *trial) received(m *world.Machine, from unit.NodeID, message wire.Messag
 		if s, ok := part.(*wire.Standing); ok && t.mustHeed(m, from, s) {
 			t.Check.HeardOfRun(m, s.Newest.Number, s.Newest.ID)
 		}
-		t.custody.received(m, from, part)
 		if said, ok := part.(*wire.Mirrored); ok {
 			t.heardOtherHalf(m, said)
 		}

@@ -15,12 +15,11 @@ import (
 	"headroom/internal/lab/sim/world"
 )
 
-// This file holds the copies of the edges' logs to three rules. It goes by the disks, and by home's list only where it says so.
+// This file holds the copies of the edges' logs to three rules. It goes by the disks, and never by home's list.
 //
 //  1. A copy that is said to be whole and synced up to some point is so.
 //  2. A backup's whole copy gives way only to a later one: its own, or another backup's once the plan has dropped it.
 //  3. No whole log that has survived ranks above the one that a break takes, unless an operator gave it up.
-//     A backup that home lists as stopped, and that does not answer the start, counts only as far as home knows.
 //
 // So a break undoes only a tail that no surviving whole copy had.
 
@@ -74,9 +73,7 @@ type start struct {
 	harmed []unit.NodeID // The disks of these have met a fault since it began.
 	seals  map[unit.NodeID]seal
 
-	listedBy   unit.RunNumber
-	stopped    map[unit.NodeID]unit.Mark // Home has told it that these have no more, and they have yet to answer it.
-	answeredAt time.Duration             // The other half of its pair last answered it then, or zero.
+	answeredAt time.Duration // The other half of its pair last answered it then, or zero.
 }
 
 // seal is a keeper's first answer to a start. A crash can undo it, and a replaced machine then adds what it has done since, which is tail.
@@ -255,29 +252,6 @@ func (c *custody) sealed(keeper *world.Machine, edge unit.NodeID, said *wire.Sea
 	}
 }
 
-// received follows what a start is told of its backups.
-func (c *custody) received(m *world.Machine, from unit.NodeID, message wire.Message) {
-	s, run := c.starts[m], c.cluster.Check.View(m).Run
-	if s == nil {
-		return
-	}
-	switch said := message.(type) {
-	case *wire.Register:
-		if run == 0 || run == said.Newest.Number && s.listedBy != run {
-			s.stopped, s.listedBy = map[unit.NodeID]unit.Mark{}, said.Newest.Number
-			for _, l := range said.Backups {
-				if l.Stopped {
-					s.stopped[l.Node] = l.At
-				}
-			}
-		}
-	case *wire.Sealed:
-		if said.Number == run && said.Seal == run {
-			delete(s.stopped, from)
-		}
-	}
-}
-
 func (c *custody) receipted(m *world.Machine, edge unit.NodeID, r *wire.Receipt) {
 	e := c.of(edge)
 	for _, log := range backup.Logs(edge) {
@@ -367,9 +341,6 @@ func (c *custody) checkChoice(s *start, shown *view.Edge) {
 		overtaken := c.of(edge).newest > shown.Run // That start may be of a run that went on alone, whose marks bear an earlier number.
 		if first, sealed := s.seals[keeper.ID]; sealed && (first.by != processOn(keeper) || overtaken) && has.Compare(first.end) > 0 {
 			has = first.end
-		}
-		if at, silent := s.stopped[keeper.ID]; silent && has.Compare(at) > 0 {
-			has = at
 		}
 		if has.Compare(shown.From) > 0 && has.Number < shown.Run && !slices.Contains(s.harmed, keeper.ID) && !c.relieved(edge, keeper.ID, has) && !c.predatesKey(edge, keeper.ID, has) {
 			c.cluster.Check.Fail(check.WorseLog, "%v starts from %+v, though %v has %+v", s.on, shown.From, keeper, has)
