@@ -1,11 +1,13 @@
 package chaos
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
 	"headroom/internal/core/backup"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/edge/record"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -318,8 +320,13 @@ func (c *custody) followPlan(m *world.Machine) {
 	}
 }
 
+// ownLog is where the whole log on a disk ends. A refill that has not come to its trim is no part of that.
 func (e *custodyOf) ownLog(m *world.Machine) unit.Mark {
-	for _, stored := range slices.Backward(m.Disk.Synced(edgeLog)) {
+	frames, refill := m.Disk.Synced(edgeLog), record.Refill().Data
+	if i := slices.IndexFunc(frames, func(f disk.Frame) bool { return bytes.Equal(f.Data, refill) }); i >= 0 {
+		frames = frames[:i]
+	}
+	for _, stored := range slices.Backward(frames) {
 		if f := e.of(stored); f != nil && f.end != (unit.Mark{}) {
 			return f.end
 		}
