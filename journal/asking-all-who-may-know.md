@@ -51,6 +51,8 @@ A half cedes only if the other's log is better than the best backup's, so a usua
 
 **Wrong guess: a half that has ceded waits for as long as it hears the other.** Chaos seed 813000199 hung: it had ceded to a machine that was then replaced, and the empty successor yielded to it. It now waits while the other says that it is starting, and for 2 s otherwise.
 
+The other half is also a witness against a log that only its own machine could continue. A standby gets each frame before the leader's disk has it, so one frame more proves nothing. A stalled stop could send it many, and now sends one. A later run of the other half may never have checked in, so that only makes the edge wait for home.
+
 ## A refill
 
 The standby wrote a frame that emptied its log. It now writes one that only ends it, and the leader's trim drops both. A start that finds that frame reads the log before it. If that was fit and its machine is still a holder, it takes over with no break.
@@ -66,6 +68,18 @@ A disk that is too full for two logs still erases its own, unless the leader's a
 | Add the two declarations up, as stewards do | It needs a record with a lifetime, and the manual says that a declared node is fenced. |
 | The declared half breaks at once, or once it has caught up | It passes over what the leader confirms meanwhile. |
 | It tells the leader, which breaks with its own log | We chose it. The declaration stands until the half has copied a log with a later declared break than its own knew of. So two that are declared together break once. |
+
+## What the checker had to learn
+
+It fails any break that passes over a half which answers. It had allowed that once a later run had checked in.
+It told a later start's frames by their run number, which those of a run that went on alone do not bear (seed 781000102). An overtaken start is now held to all that each backup had at its seal.
+
+It took the frames of an unfinished refill for part of a whole log (seed 78600487), and no longer does. A keeper erased a stalled stop's copy for a shorter one of a run that went on alone (seed 78601357). That lost nothing, but it now keeps both until the new one is as long.
+
+In seed 781000788 a backup that had been given up was fed before home knew, and the next break took an empty log beside it. Such a backup now waits to be cleared, so a break never takes less than a silent backup had when it stopped.
+The checker has no allowance for what a stopped backup got beyond that, so a rare seed may still meet that limit.
+
+Chaos still puts a trusted log back across a reboot only if the edge has no lease, since nothing amid its faults makes a witness sure to answer. `putBackAlone` does it once they are over, beside one backup.
 
 ## What it costs
 

@@ -161,6 +161,7 @@ A story is listed once, under the subject of its title.
 - [A boot mark that could not be opened was given up for good](mark-is-never-opened-again.md)
 - [A close that was cut short fenced the quota](close-cut-short.md)
 - [A copied folder was never synced](a-copied-folder-was-never-synced.md)
+- [A waiting half's clean reboot fenced its pair](a-waiting-halfs-clean-reboot-fenced-its-pair.md)
 - [A damaged spare segment sets its whole log aside](a-damaged-spare-condemns-its-log.md)
 - [A draining edge stayed trusted after `trust_disk` was withdrawn](draining-edge-stays-trusted.md)
 - [A dropped sync of a new file fenced a trusted edge](a-dropped-sync-of-a-new-file-fenced-a-trusted-edge.md)

@@ -4,6 +4,8 @@
 
 **How it showed.** A paired site was cut off. The leader's process crashed and started again, and a moment later its disk died. All 500 admits since the cut were lost, although the standby had synced them and never had a fault.
 
+If the standby's process crashed instead, the pair answered nothing until the cut healed.
+
 **Cause.** The crash left the standby one unanswered frame ahead, so it was refilled. A refill began by emptying its log.
 
 **Fix.** [The old log stays](../asking-all-who-may-know.md#a-refill) until the new one is whole, and the standby takes over with it.
