@@ -84,10 +84,13 @@ func (a *authorization) open(ctx context.Context, e *edge, subscriber netip.Addr
 	k := a.session.key
 	owner, wait := subscriber.String(), durationpb.New(quotaWait)
 	earlier, refused := a.findPredecessor(ctx, e, owner)
-	if refused != nil {
+	switch {
+	case refused != nil:
 		return refused
+	case a.wish.ends:
+		return a.endPredecessor(ctx, e, earlier)
 	}
-	wanted, refused := earlier.opening(a.wish)
+	wanted, refused := a.opening(e, earlier)
 	if refused != nil {
 		// What is too little for a new session may be an update of one that the table does not have yet.
 		if o := e.apply(ctx, both(k.get)); o.ok() {
@@ -96,20 +99,17 @@ func (a *authorization) open(ctx context.Context, e *edge, subscriber netip.Addr
 		return refused
 	}
 	class := a.config.Class
-	if a.wish.emergency {
+	if a.wish.emergency && (!a.wish.resumes || earlier.class == a.config.EmergencyClass) {
 		class = cmp.Or(a.config.EmergencyClass, class)
 	}
 	wanted = wanted.stamped(stamp{}.after(a.wish))
-	whole, asked := a.ttl, pass{Terms: wanted, Owner: owner, Class: class, Replaces: earlier.key}
+	asked := pass{Terms: wanted, Owner: owner, Class: class, Replaces: earlier.key}
 	reserve := func() []*v1.Operation {
 		return append(earlier.release(), a.reserve(k, &asked, durationpb.New(a.ttl), wait)...)
 	}
 	o := a.applyWithTTL(ctx, e, time.Now().Add(retryTime), reserve)
-	// An edge that is cut off may have the quota, but promises less time the longer that lasts.
-	for wait = noWait; o.rejection.GetReason() == v1.Reason_REASON_CUT_OFF && !o.unsure && a.ttl/2 >= shortestOffer; {
-		a.ttl /= 2
-		o = e.applyUntil(ctx, time.Time{}, reserve())
-	}
+	wait = noWait
+	o = a.settleForLess(ctx, e, o, 0, reserve)
 	switch {
 	case o.ok() && o.terms() == wanted:
 		a.noteWritten(a.session, o, wanted)
@@ -121,7 +121,6 @@ func (a *authorization) open(ctx context.Context, e *edge, subscriber netip.Addr
 	case o.ok(), o.is(codes.AlreadyExists): // Another attempt has opened it, or another gateway has changed it since.
 		return a.change(ctx, e)
 	case o.rejection.GetAdvisory():
-		a.ttl = whole
 		return a.letThrough(e, asked)
 	case o.culprit >= 0 && o.is(codes.FailedPrecondition, codes.DataLoss):
 		var outlived bool
@@ -139,6 +138,20 @@ func (a *authorization) open(ctx context.Context, e *edge, subscriber netip.Addr
 		a.noteStray(wanted)
 	}
 	return e.refusalFor(o)
+}
+
+// settleForLess asks for half of the time again and again, while that is more than the call has.
+// An edge that is cut off may have the quota, but promises less time the longer that lasts.
+func (a *authorization) settleForLess(ctx context.Context, e *edge, o outcome, has time.Duration, operations func() []*v1.Operation) outcome {
+	whole := a.ttl
+	for o.rejection.GetReason() == v1.Reason_REASON_CUT_OFF && !o.unsure && a.ttl/2 >= max(shortestOffer, has) {
+		a.ttl /= 2
+		o = e.applyUntil(ctx, time.Time{}, operations())
+	}
+	if !o.ok() {
+		a.ttl = whole
+	}
+	return o
 }
 
 // applyWithTTL asks again for less if the edge has a lower max_ttl than the gateway knows, as one does that is cut off from a raise.

@@ -143,7 +143,10 @@ func (a *authorization) write(ctx context.Context, e *edge, before outcome, want
 		lastTry = time.Time{}
 	}
 	if renew {
-		o = a.applyWithTTL(ctx, e, lastTry, func() []*v1.Operation { return slices.Concat(modify, both(a.extend)) })
+		renewal := func() []*v1.Operation { return slices.Concat(modify, both(a.extend)) }
+		if o = a.applyWithTTL(ctx, e, lastTry, renewal); o.culprit >= len(modify) {
+			o = a.settleForLess(ctx, e, o, time.Until(before.ends), renewal)
+		}
 		if o.ok() || o.culprit < len(modify) || o.unsure {
 			return o, true
 		}

@@ -152,6 +152,26 @@ func TestAnEdgeThatIsCutOffAdmitsForTheTimeThatItMayPromise(t *testing.T) {
 	})
 }
 
+func TestAnEdgeThatIsCutOffRenewsForTheTimeThatItMayPromise(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		g := w.gateway()
+		p := g.call()
+		w.edge.do(func() { w.edge.horizon = lifetime / 3 })
+		if got := p.gets(diam.Success, p.AAR(theCall)).Lifetime(); got < lifetime-patience {
+			w.Errorf("the lifetime has fallen to %v", got)
+		}
+		w.pass(lifetime - time.Minute)
+		p = g.connect(proxy)
+		for range 5 {
+			if got := p.gets(diam.Success, p.AAR(theCall, media(1, 80, 80))).Lifetime(); got > lifetime/3 || got < lifetime/6 {
+				w.Fatalf("the lifetime is %v", got)
+			}
+			w.pass(time.Minute)
+		}
+		w.holds(80, 80)
+	})
+}
+
 func TestASlowAnswerStatesNoMoreTimeThanIsLeft(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		p := w.gateway(brief).connect(proxy)

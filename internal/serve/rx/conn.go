@@ -27,6 +27,8 @@ const (
 	tick         = time.Second
 	greetingTime = 10 * time.Second
 	farewellTime = time.Second
+	// A gateway that is stopping looks so often for a moment at which all is answered.
+	stoppingTick = 5 * time.Millisecond
 	// A silent peer is asked after this long, and dropped after three times that. It is Tw of RFC 3539.
 	watchdogTime = 30 * time.Second
 	// After a longer freeze the peer may have turned to another gateway, and a request that waited in the socket
@@ -44,15 +46,16 @@ var (
 
 // conn is one peer's connection.
 type conn struct {
-	server *Server
-	socket net.Conn
-	stream net.Conn // This is the socket, or TLS over it.
-	from   netip.Addr
-	out    outbox
-	calls  sync.WaitGroup // These are the requests that are not answered yet.
-	life   life
-	spoken atomic.Uint64 // It counts the peer's messages.
-	agent  atomic.Bool   // It passes on the messages of other hosts.
+	server  *Server
+	socket  net.Conn
+	stream  net.Conn // This is the socket, or TLS over it.
+	from    netip.Addr
+	out     outbox
+	calls   sync.WaitGroup // These are the requests that are not answered yet.
+	pending atomic.Int32   // This is their number.
+	life    life
+	spoken  atomic.Uint64 // It counts the peer's messages.
+	agent   atomic.Bool   // It passes on the messages of other hosts.
 
 	// The exchange of capabilities sets these, before anybody else can see the connection.
 	peer        identity
@@ -63,7 +66,9 @@ type conn struct {
 	// Only the reader uses these.
 	heard    time.Time
 	asked    bool
-	farewell time.Time
+	stopped  time.Time // This is when it saw that the gateway is stopping.
+	leaving  error     // This is why the gateway has taken its leave,
+	farewell time.Time // and it reads on until then.
 }
 
 // life is closed once nothing more is read from its connection. The zero life is over.
@@ -115,18 +120,23 @@ func (c *conn) read(ctx context.Context) error {
 	for awake := c.heard; err == nil; {
 		m, readErr := c.peek(in)
 		now := time.Now()
+		if now.Sub(awake) > longestFreeze {
+			c.takeLeave(errFrozen, now)
+		}
 		switch {
-		case now.Sub(awake) > longestFreeze:
-			err = errFrozen
+		case c.peer == "" && c.leaving != nil:
+			err = c.leaving
 		case errors.Is(readErr, os.ErrDeadlineExceeded):
 			err = c.socket.SetReadDeadline(now.Add(tick))
 			err = errors.Join(err, c.keepTime(ctx, now))
 		case readErr != nil:
 			err = readErr
 		default:
-			c.heard, c.asked = now, false
-			c.spoken.Add(1)
-			err = c.receive(ctx, m)
+			if !c.isOutOfDate(m) {
+				c.heard, c.asked = now, false
+				c.spoken.Add(1)
+				err = c.receive(m)
+			}
 			_, _ = in.Discard(diameter.HeaderBytes + len(m.Body)) // They are in the buffer.
 		}
 		awake = now
@@ -157,17 +167,42 @@ func (c *conn) peek(in *bufio.Reader) (m diameter.Message, _ error) {
 	return m, errors.New(refused.why)
 }
 
-func (c *conn) keepTime(ctx context.Context, now time.Time) error {
-	stopping, quiet := ctx.Err() != nil, now.Sub(c.heard)
-	switch {
-	case stopping && c.peer != "" && c.farewell.IsZero():
+// isOutOfDate reports whether a message may have been overtaken during a freeze. Nothing overtakes a termination.
+func (c *conn) isOutOfDate(m diameter.Message) bool {
+	return errors.Is(c.leaving, errFrozen) && m.Command != diameter.SessionTermination && m.Command != diameter.DisconnectPeer
+}
+
+// takeLeave tells the peer to turn to another gateway. The connection is read until it answers, since no peer repeats a termination.
+func (c *conn) takeLeave(why error, now time.Time) {
+	if c.leaving == nil && c.peer != "" {
 		const rebooting = 0
 		c.server.peers.remove(c)
-		c.calls.Wait()
 		c.out.send(c.baseRequest(diameter.DisconnectPeer, diameter.Number(avp.DisconnectCause, rebooting)))
-		c.farewell = time.Now().Add(farewellTime)
-	case stopping && !now.Before(c.farewell):
+	}
+	c.leaving, c.farewell = why, now.Add(farewellTime)
+}
+
+// windDown serves on until all is answered, since the peer hangs up at the farewell. It waits no longer than a request may take.
+func (c *conn) windDown(now time.Time) error {
+	if c.stopped.IsZero() {
+		c.stopped = now
+	}
+	if c.pending.Load() > 0 && now.Sub(c.stopped) <= patience+stoppingTick {
+		return c.socket.SetReadDeadline(now.Add(stoppingTick))
+	}
+	c.takeLeave(errStopping, now)
+	return nil
+}
+
+func (c *conn) keepTime(ctx context.Context, now time.Time) error {
+	switch quiet := now.Sub(c.heard); {
+	case c.leaving != nil && now.Before(c.farewell):
+	case c.leaving != nil:
+		return c.leaving
+	case ctx.Err() != nil && c.peer == "":
 		return errStopping
+	case ctx.Err() != nil:
+		return c.windDown(now)
 	case c.peer == "" && quiet >= greetingTime:
 		return errNoGreeting
 	case quiet >= 3*watchdogTime:
@@ -209,14 +244,14 @@ func (c *conn) refuse(to *envelope, r *result) {
 }
 
 // receive takes one message, whose memory is used again once it returns. An error ends the connection.
-func (c *conn) receive(ctx context.Context, m diameter.Message) error {
+func (c *conn) receive(m diameter.Message) error {
 	switch {
 	case c.peer == "":
 		return c.exchangeCapabilities(m)
 	case m.Flags.Has(diameter.Request):
-		return c.receiveRequest(ctx, m)
-	case m.Command == diameter.DisconnectPeer && !c.farewell.IsZero():
-		return errStopping
+		return c.receiveRequest(m)
+	case m.Command == diameter.DisconnectPeer && c.leaving != nil:
+		return c.leaving
 	case m.Command == diameter.AbortSession:
 		code, _ := m.Body.Number(avp.ResultCode)
 		c.server.abortAnswered(c.life, m.HopByHop, diameter.Result(code))
@@ -232,7 +267,7 @@ var served = map[uint32][]diameter.Command{
 	rxApp:   {diameter.AA, diameter.SessionTermination},
 }
 
-func (c *conn) receiveRequest(ctx context.Context, m diameter.Message) error {
+func (c *conn) receiveRequest(m diameter.Message) error {
 	e, commands := envelopeOf(m), served[m.Application]
 	switch refused := malformed(m); {
 	case commands == nil:
@@ -248,7 +283,7 @@ func (c *conn) receiveRequest(ctx context.Context, m diameter.Message) error {
 		return errLeft
 	case m.Command == diameter.DeviceWatchdog, m.Command == diameter.CapabilitiesExchange: // A connection keeps the name that it began with.
 		c.answer(e, success)
-	case ctx.Err() != nil:
+	case c.leaving != nil && m.Command == diameter.AA:
 		c.answer(e, refusal(diameter.TooBusy, "%v", errStopping))
 	default:
 		if refused := c.server.begin(c, e, m.Body); refused != nil {

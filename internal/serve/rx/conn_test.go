@@ -296,11 +296,34 @@ func TestEitherSideLeavesOnlyOnceAllIsAnswered(t *testing.T) {
 		go g.stop()
 		p.hearsNothing()
 		p.awaits(diam.UnableToComply, slow)
+		w.pass(stoppingTick)
 		farewell := p.hears(diam.DisconnectPeer)
 		p.gets(diam.TooBusy, p.AAR("too late", home))
 		w.check(p.Reply(farewell, diam.Success))
 		p.isDropped()
 		w.holds(80, 80)
+	})
+}
+
+func TestAGatewayThatIsStoppingCarriesOutEveryTermination(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		g := w.gateway()
+		w.edges[1].become(hung)
+		p := g.call()
+		slow := p.Send(p.AAR("slow", rxpeer.Subscriber("10.1.0.7")))
+		w.pass(0)
+		go g.stop()
+		w.pass(tick)
+		p.gets(diam.Success, p.AAR("new", home, media(1, 5, 5)))
+		p.gets(diam.Success, p.STR(theCall))
+		w.holds(5, 5)
+		p.awaits(diam.UnableToComply, slow)
+		w.pass(stoppingTick)
+		farewell := p.hears(diam.DisconnectPeer)
+		p.gets(diam.Success, p.STR("new"))
+		w.check(p.Reply(farewell, diam.Success))
+		p.isDropped()
+		w.holds(0, 0)
 	})
 }
 

@@ -286,7 +286,7 @@ func (e *fakeEdge) decide(o *v1.Operation) *v1.Result {
 		e.fault == renewing && modify != nil && modify.GetGroup() != entry.GetGroup():
 		rejected.GetRejected().Reason = v1.Reason_REASON_CATCHING_UP
 		return rejected
-	case e.horizon > 0 && reserve.GetTtl().AsDuration() > e.horizon,
+	case e.horizon > 0 && max(reserve.GetTtl().AsDuration(), o.GetExtend().GetTtl().AsDuration()) > e.horizon,
 		e.fault == cutOff && entry.GetStranded() && o.GetExtend() != nil,
 		e.fault == cutOff && reserve.GetKbps()+modify.GetKbps() > entry.GetKbps():
 		rejected.GetRejected().Reason = v1.Reason_REASON_CUT_OFF

@@ -38,6 +38,10 @@ func (w *wish) readAttribute(attribute string) {
 		w.endsIfRefused = true
 	case "keeps": // ims_qos must state some rate.
 		w.components = nil
+	case "at-least":
+		w.atLeast = true
+	case "ends":
+		w.ends = true
 	case "resumes":
 		w.resumes = true
 	case "call":

@@ -111,6 +111,28 @@ func TestARestartedProxysSessionTakesThePlaceOfItsCallsLast(t *testing.T) {
 	})
 }
 
+func TestARestartedProxyGetsOnlyWhatItsCallHad(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p := w.gateway().connect(proxy)
+		opens := func(code diameter.Result, session string, body avps) {
+			w.Helper()
+			p.gets(code, p.AAR(session, append(body, home)...))
+		}
+		opens(diam.UnknownSessionID, "made up", shadow(80, 80, "call:00000a1", "resumes"))
+		opens(diam.Success, "first", shadow(500, 500, "call:00000a1"))
+		opens(diam.Success, "second", append(shadow(80, 900, "call:00000a1", "resumes", "at-least"), rxpeer.TGPP(avp.ServiceURN, datatype.OctetString("sos"))))
+		w.holds(500, 900)
+		w.edge.do(func() {
+			if class := w.edge.book[keyOf("pcscf.test", "second").id(up)].Class; class != "voice" {
+				w.Errorf("the call has the class %s", class)
+			}
+		})
+		w.edge.become(overdrawn)
+		opens(diam.UnknownSessionID, "last", shadow(1, 1, "call:00000a1", "resumes", "keeps", "ends"))
+		w.holds(0, 0)
+	})
+}
+
 // Its file leaves out the time for which it was down, so the call would seem to last for that much longer.
 func TestARestartedGatewayStatesNoLifetimeUntilItHasHeardFromTheEdge(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "notebook")

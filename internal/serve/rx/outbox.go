@@ -1,8 +1,10 @@
 package rx
 
 import (
+	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -14,6 +16,14 @@ const (
 	maxUnsentBytes = 4 << 20
 	writePatience  = 10 * time.Second
 )
+
+// patientSocket gives each write its own deadline. TLS also writes by itself, as when it answers a key update.
+type patientSocket struct{ net.Conn }
+
+func (s patientSocket) Write(b []byte) (int, error) {
+	_ = s.SetWriteDeadline(time.Now().Add(writePatience)) // If this fails, so does the write.
+	return s.Conn.Write(b)
+}
 
 // outbox writes to a socket without ever holding up its callers. What gathers during one write goes out in the next.
 type outbox struct {
@@ -50,11 +60,13 @@ func (o *outbox) write() {
 		batch := o.unsent
 		o.unsent = nil
 		o.mu.Unlock()
-		_ = o.socket.SetWriteDeadline(time.Now().Add(writePatience)) // If this fails, so does the write.
 		_, err := o.stream.Write(batch)
 		o.mu.Lock()
-		if err != nil {
+		switch {
+		case errors.Is(err, os.ErrDeadlineExceeded):
 			o.giveUp()
+		case err != nil: // The peer has gone. The reader finds that out after the terminations that are still in the socket.
+			o.shut, o.unsent = true, nil
 		}
 	}
 	o.writing = false

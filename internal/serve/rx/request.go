@@ -36,6 +36,8 @@ type wish struct {
 	endsIfRefused bool // The peer then hangs up, but cannot terminate the session.
 	mark          callMark
 	resumes       bool // The peer has restarted since the call began.
+	atLeast       bool // It has forgotten some rate, so none may fall.
+	ends          bool // The call is over, and its session from before the restart is to be released.
 }
 
 func readOrigin(body diameter.AVPs) (host identity, realm string, refused *result) {

@@ -25,14 +25,22 @@ func (m callMark) isIn(group string) bool {
 	return slices.ContainsFunc(breakdownIn(group).shares, func(s share) bool { return s.number == uint32(m) })
 }
 
+var callUnknown = refusal(diameter.UnknownSessionID, "the call is no longer reserved")
+
 // predecessor is the session that a new one replaces. It is zero if there is none.
 type predecessor struct {
 	key   key
 	terms terms
+	class string
 }
 
-// opening returns the terms of a new session.
-func (p predecessor) opening(w *wish) (terms, *result) {
+// opening returns the terms of a new session. What a restarted proxy says of a call comes from a phone,
+// so it counts only if that call is booked. In a trial, a call may have gone on without that.
+func (a *authorization) opening(e *edge, p predecessor) (terms, *result) {
+	w := a.wish
+	if w.resumes && (p.terms[up].Group == "" || p.terms[down].Group == "") && (len(w.components) == 0 || !a.hasCallsOnTrial(e.id)) {
+		return terms{}, callUnknown
+	}
 	if w.mark != 0 {
 		marked := *w
 		marked.components = append(slices.Clone(w.components), w.mark.component())
@@ -48,6 +56,17 @@ func (p predecessor) release() []*v1.Operation {
 	return p.key.release(overNote)
 }
 
+// endPredecessor serves a request that only says that the call is over. It opens no session, so it needs no room.
+func (a *authorization) endPredecessor(ctx context.Context, e *edge, p predecessor) *result {
+	if p.key == "" {
+		return callUnknown
+	}
+	if o := e.apply(ctx, p.release()); !o.ok() {
+		return e.refusalFor(o)
+	}
+	return sessionEnded
+}
+
 func (a *authorization) findPredecessor(ctx context.Context, e *edge, owner string) (p predecessor, _ *result) {
 	if !a.wish.resumes || a.wish.mark == 0 {
 		return p, nil
@@ -60,16 +79,13 @@ func (a *authorization) findPredecessor(ctx context.Context, e *edge, owner stri
 		for _, r := range page.GetReservations() {
 			k, d, ok := keyIn(r.Id)
 			if of, _ := k.split(); ok && isOurs(page, r) && of == peer && k != a.session.key && (p.key == "" || p.key == k) && a.wish.mark.isIn(r.Group) {
-				p.key, p.terms[d].Group = k, r.Group
+				p.key, p.terms[d].Group, p.class = k, r.Group, r.Class
 			}
 		}
 		request.PageToken = page.GetNextPageToken()
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		return p, e.refusalFor(outcome{err: err})
-	case len(a.wish.components) == 0 && (p.terms[up].Group == "" || p.terms[down].Group == ""):
-		return p, refusal(diameter.UnknownSessionID, "the call is no longer reserved, and the request has no rates")
 	}
 	return p, nil
 }

@@ -142,7 +142,7 @@ func (s *Server) accept(ctx context.Context, socket net.Conn, running *sync.Wait
 		_ = socket.Close() // Nothing was sent.
 		return
 	}
-	stream := s.streamOn(socket)
+	stream := s.streamOn(patientSocket{socket})
 	c := &conn{server: s, socket: socket, stream: stream, from: from, out: outbox{socket: socket, stream: stream}, life: make(life), origin: s.origin(s.config.Host)}
 	running.Go(func() {
 		defer s.unseat(from)
@@ -205,8 +205,10 @@ func (s *Server) begin(c *conn, e *envelope, body diameter.AVPs) *result {
 		return refusal(diameter.TooBusy, "the gateway has too many requests in flight")
 	}
 	c.calls.Add(1)
+	c.pending.Add(1)
 	done := func() {
 		s.inFlight.Release(weight)
+		c.pending.Add(-1)
 		c.calls.Done()
 	}
 	deadline := heard.Add(patience)

@@ -49,10 +49,10 @@ func (s *share) total() kbps {
 }
 
 // apply follows TS 29.214, 5.3.16 and 5.3.18: what is left out stays, and a component's new rate replaces those of its flows.
-// While the call is forked, no rate falls.
-func (s *share) apply(c component, d direction, forked bool) {
+// With keepsHigher, as while the call is forked, no rate falls.
+func (s *share) apply(c component, d direction, keepsHigher bool) {
 	next := func(old, stated kbps) kbps {
-		if forked {
+		if keepsHigher {
 			return max(old, stated.or(old))
 		}
 		return stated.or(old)
@@ -62,7 +62,7 @@ func (s *share) apply(c component, d direction, forked bool) {
 		switch {
 		case !said.removed:
 			s.describe(said)
-		case !forked:
+		case !keepsHigher:
 			s.remove(said)
 		}
 	}
@@ -142,7 +142,7 @@ func (b *breakdown) apply(w *wish, d direction) *result {
 			b.shares = slices.Delete(b.shares, i, i+1)
 		case c.removed:
 		case known:
-			b.shares[i].apply(c, d, w.forked)
+			b.shares[i].apply(c, d, w.forked || w.atLeast)
 		case c.needsRate && !c.statesRate():
 			return refusal(invalidServiceInformation, "media component %d has no Max-Requested-Bandwidth", c.number)
 		default:

@@ -62,6 +62,12 @@ func (n *network) proxy(first, second *gateway) *proxy {
 
 func (p *proxy) restart() {
 	p.t.Helper()
+	p.kill()
+	p.start()
+}
+
+func (p *proxy) kill() {
+	p.t.Helper()
 	_ = p.kamailio.Stop(syscall.SIGKILL)
 	rig.Eventually(p.t, func() error { // Its other processes may take a moment longer.
 		socket, err := net.ListenPacket("udp", p.address)
@@ -70,7 +76,6 @@ func (p *proxy) restart() {
 		}
 		return socket.Close()
 	})
-	p.start()
 }
 
 func (p *proxy) start() {
@@ -80,14 +85,20 @@ func (p *proxy) start() {
 	second.Signal(syscall.SIGSTOP)
 	resume := sync.OnceFunc(func() { second.Signal(syscall.SIGCONT) })
 	defer resume()
+	p.launch()
+	p.kamailio.Await(func() error { return p.hasConnected(first) })
+	resume()
+	p.kamailio.Await(func() error { return errors.Join(p.hasConnected(first), p.hasConnected(second)) })
+}
+
+func (p *proxy) launch() {
+	t := p.t
+	t.Helper()
 	kamailio := rig.Start(t, rig.Installed(t, "kamailio"), append(p.flags, "-f", p.config, "-DD", "-E", "-T", "-Y", t.TempDir())...)
 	t.Cleanup(func() { kamailio.Signal(syscall.SIGKILL) }) // After SIGTERM it now and then hangs for a minute.
 	t.Cleanup(func() {                                     // A route goes on after such a fault, with a wrong value.
 		rig.Check(t, rig.Unless(!routeFault.MatchString(kamailio.Output()), "the example has a fault: %s", routeFault.FindString(kamailio.Output())))
 	})
-	kamailio.Await(func() error { return p.hasConnected(first) })
-	resume()
-	kamailio.Await(func() error { return errors.Join(p.hasConnected(first), p.hasConnected(second)) })
 	p.kamailio = kamailio
 }
 

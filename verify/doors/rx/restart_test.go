@@ -1,0 +1,80 @@
+package rx
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// The phone claims to be within a call that the proxy has never seen.
+func TestAMadeUpRouteBooksNothing(t *testing.T) {
+	n, _, p := startProxy(t)
+	madeUp := func(method, body string) string {
+		return callerSends(method, 1, "sip:bob@"+p.callee, "[branch]", "Route: <sip:"+p.address+";lr;ftag=alice;at="+home+";sos=1>", ";tag=bob", body)
+	}
+	ok := replies("200 OK", "", sdp("127.0.0.1", 1, 500))
+	p.call(madeUp("INVITE", sdp("127.0.0.1", 1, 500))+mayHearProgress+hearsOK+madeUp("ACK", noBody)+isCutOff, hears("INVITE")+ok+hears("ACK")+isHungUpOn)
+	p.finish()
+	n.history("")
+}
+
+func TestARateThatIsLeftOutStaysAfterTheProxyRestarts(t *testing.T) {
+	n, _, p := startProxy(t)
+	unrated := strings.NewReplacer("\nb=AS:500", "").Replace
+	p.call(dials(home)+isConnected+pause+unrated(upgrades(500))+pause+later("UPDATE", 3, sdp(home, 3, 100))+hearsOK,
+		picksUp(500)+unrated(agrees(500))+hears("UPDATE")+replies("200 OK", "", sdp("127.0.0.1", 3, 100)))
+	p.restartInCall()
+	p.goOn()
+	p.awaitPause()
+	n.holds("down=564 up=564")
+	p.goOn()
+	p.finish()
+	n.holds("down=164 up=164")
+}
+
+func TestAFailedRefreshEndsNoCallAfterTheProxyRestarts(t *testing.T) {
+	n, _, p := startProxy(t)
+	p.call(dials(home)+isConnected+pause+later("UPDATE", 2, noBody)+`<recv response="491"/>`+later("UPDATE", 3, noBody)+hearsOK+pause+later("BYE", 4, noBody)+hearsOK,
+		picksUp(500)+hears("UPDATE")+replies("491 Request Pending", "", noBody)+hears("UPDATE")+replies("200 OK", "", noBody)+isHungUpOn)
+	p.restartInCall()
+	p.goOn()
+	p.awaitPause()
+	n.holds("down=564 up=564")
+	p.goOn()
+	p.finish()
+	n.holds("")
+}
+
+// withNoGateway restarts the proxy while its gateways hang, and lets the caller go on before they wake.
+func (p *proxy) withNoGateway(meanwhile func()) {
+	p.t.Helper()
+	p.restartInCall()
+	for _, g := range p.gateways {
+		g.Signal(syscall.SIGSTOP)
+	}
+	p.kill()
+	p.launch()
+	p.kamailio.Await(func() error { _, err := p.ask("OPTIONS", "nobody"); return err })
+	p.goOn()
+	meanwhile()
+	p.gateways[0].Signal(syscall.SIGCONT)
+	p.kamailio.Await(func() error { return p.hasConnected(p.gateways[0]) })
+	p.gateways[1].Signal(syscall.SIGCONT)
+}
+
+func TestAByeWaitsForTheProxysFirstGateway(t *testing.T) {
+	n, _, p := startProxy(t)
+	p.call(dials(home)+isConnected+pause+hangsUp, picksUp(500)+isHungUpOn)
+	p.withNoGateway(p.finish)
+	n.holds("")
+}
+
+func TestARefreshWaitsForTheProxysFirstGateway(t *testing.T) {
+	n, _, p := startProxy(t)
+	refresh := strings.Replace(later("UPDATE", 2, sdp(home, 2, 600)), "<send>", `<send retrans="500">`, 1)
+	p.call(dials(home)+isConnected+pause+refresh+hearsOK, picksUp(500)+hears("UPDATE")+replies("200 OK", "", sdp("127.0.0.1", 2, 600)))
+	p.withNoGateway(func() { time.Sleep(200 * time.Millisecond) })
+	p.finish()
+	n.holds("down=664 up=664")
+}
