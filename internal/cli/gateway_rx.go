@@ -17,8 +17,10 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"headroom/client"
+	"headroom/internal/host/bootmark"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/pki"
+	"headroom/internal/host/stopwatch"
 	"headroom/internal/serve/rx"
 )
 
@@ -80,6 +82,9 @@ func (d *rxDoor) open(fleet *client.Fleet, ownTLS *tls.Config, metrics prometheu
 		c.Notebook = path // Whoever has the port has the file.
 	} else {
 		log.Warn("Rx has no folder for its sessions, so a restart will forget what it owes", "cause", err)
+	}
+	if name, err := bootmark.ClockName(); err == nil { // Without it, every restart counts as a reboot.
+		c.Boot = rx.Boot{Name: xxh3.HashString(name), Age: stopwatch.SinceBoot}
 	}
 	server, err := rx.New(c)
 	if err != nil {

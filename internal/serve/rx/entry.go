@@ -30,6 +30,8 @@ type entry struct {
 	Live         [directions]bool
 	Doubts       []sighting
 	Until        uptime
+	Boot         uint64
+	Sure         time.Duration // Its reservations last until that boot has this age.
 	Strays       []tag
 	Wrote        tag
 	Unwritten    *unwritten
@@ -57,6 +59,9 @@ func (t *table) entryOf(s *session) entry {
 	}
 	e.Doubts, e.Until, e.Strays, e.Unwritten = slices.Clone(s.doubts), t.uptimeAt(s.expires), slices.Clone(s.strays), s.unwritten
 	e.Wrote, e.Granted, e.Ended, e.Release, e.Pass = s.wrote, s.granted, s.ended, s.owed.release, s.pass
+	if sure := s.sureUntil(); t.boot.Name != 0 && !sure.IsZero() {
+		e.Boot, e.Sure = t.boot.Name, t.boot.Age()+time.Until(sure)
+	}
 	if s.owed.abort != nil {
 		e.Abort = s.owed.abort.cause
 	}
@@ -107,6 +112,9 @@ func (s *Server) recallSession(call *session, e *edge, saved entry) {
 	call.wrote, call.granted, call.touched = saved.Wrote, saved.Granted, time.Now()
 	if saved.Until != 0 {
 		call.expires = s.table.epoch.Add(time.Duration(saved.Until))
+	}
+	if boot := s.table.boot; saved.Boot != 0 && saved.Boot == boot.Name {
+		call.recalled = time.Now().Add(saved.Sure - boot.Age())
 	}
 	if call.pass = saved.Pass; saved.Unwritten != nil || saved.Pass != nil {
 		call.suspect(0)

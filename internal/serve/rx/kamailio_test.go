@@ -4,11 +4,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fiorix/go-diameter/v4/diam"
 	"github.com/fiorix/go-diameter/v4/diam/avp"
 	"github.com/fiorix/go-diameter/v4/diam/datatype"
 
+	v1 "headroom/api/headroomv1"
 	"headroom/internal/lab/rxpeer"
 	"headroom/internal/serve/diameter"
 )
@@ -111,6 +113,13 @@ func TestARestartedProxysSessionTakesThePlaceOfItsCallsLast(t *testing.T) {
 	})
 }
 
+// overfill takes all of the path down, beside what is booked.
+func (w *world) overfill() {
+	w.edge.do(func() {
+		w.edge.book["film"] = fakeEntry{Reservation: &v1.Reservation{Id: "film", Path: "down", Kbps: fakeCapacity, ExpiresAt: w.edge.expiry(time.Hour)}}
+	})
+}
+
 func TestARestartedProxyGetsOnlyWhatItsCallHad(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		p := w.gateway().connect(proxy)
@@ -127,9 +136,33 @@ func TestARestartedProxyGetsOnlyWhatItsCallHad(t *testing.T) {
 				w.Errorf("the call has the class %s", class)
 			}
 		})
-		w.edge.become(overdrawn)
+		w.overfill()
 		opens(diam.UnknownSessionID, "last", shadow(1, 1, "call:00000a1", "resumes", "keeps", "ends"))
-		w.holds(0, 0)
+		w.holds(0, fakeCapacity)
+	})
+}
+
+func TestARestartedGatewayGrantsARefreshForTheTimeThatIsLeftUnlessItsMachineHasRebooted(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		path, began := filepath.Join(t.TempDir(), "notebook"), time.Now()
+		inBoot := func(name uint64) *gateway {
+			return w.gateway(func(c *Config) {
+				c.Notebook, c.Boot = path, Boot{name, func() time.Duration { return time.Since(began) }}
+			})
+		}
+		g := inBoot(1)
+		g.call()
+		w.edge.become(dead)
+		for _, want := range []time.Duration{lifetime * 2 / 3, lifetime / 3} {
+			g.stop()
+			w.pass(time.Until(began.Add(lifetime - want)))
+			g = inBoot(1)
+			if left := g.connect(proxy).gets(diam.Success, proxy.AAR(theCall, shadow(80, 80, "covered")...)).Lifetime(); left > want || left < want-2*patience {
+				w.Errorf("the lifetime is %v, want %v", left, want)
+			}
+		}
+		g.stop()
+		inBoot(2).connect(proxy).gets(diam.UnableToComply, proxy.AAR(theCall))
 	})
 }
 

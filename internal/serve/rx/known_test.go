@@ -85,6 +85,23 @@ func TestKnownIssueAFencedEdgesRxCallIsRefusedAtAnotherGateway(t *testing.T) {
 	})
 }
 
+func TestKnownIssueAnRxUpdateWithMediaIsRefusedWhileItsEdgeIsDead(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p := w.gateway().call()
+		w.edge.become(dead)
+		p.gets(diam.UnableToComply, p.AAR(theCall, media(1, 80, 80)))
+	})
+}
+
+func TestKnownIssueARestartedKamailiosRefreshNeedsRoom(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p := w.gateway().connect(proxy)
+		p.gets(diam.Success, p.AAR("first", append(shadow(80, 80, "call:00000a1"), home)...))
+		w.overfill()
+		p.gets(serviceNotAuthorized, p.AAR("second", append(shadow(80, 80, "call:00000a1", "resumes"), home)...))
+	})
+}
+
 func TestKnownIssueAGatewayThatHasNeverReachedAnEdgeRefusesARefresh(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		w.gateway().call()

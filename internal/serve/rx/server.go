@@ -58,9 +58,16 @@ type Config struct {
 	MaxSessions int
 	// Notebook is the file in which the sessions and their debts outlast a restart. No other running gateway may have the same.
 	Notebook string
+	Boot     Boot
 
 	Metrics prometheus.Registerer
 	Log     *slog.Logger
+}
+
+// Boot is a clock that runs on between two starts of a gateway. The zero Boot is none.
+type Boot struct {
+	Name uint64 // It changes whenever the clock begins anew.
+	Age  func() time.Duration
 }
 
 // Server serves Rx for a whole fleet.
@@ -93,7 +100,7 @@ func New(c Config) (*Server, error) {
 	s := &Server{config: c, inFlight: semaphore.NewWeighted(maxBytesInFlight), connections: map[netip.Addr]int{}}
 	s.peers = switchboard{listed: c.Peers, sole: map[Peer]*conn{}, realms: map[identity]string{}}
 	s.edges = edges{fleet: c.Fleet, byID: map[string]*edge{}}
-	s.table = table{limit: c.MaxSessions, tend: s.tend, sessions: map[key]*session{}, aborting: map[uint32]*session{}}
+	s.table = table{boot: c.Boot, limit: c.MaxSessions, tend: s.tend, sessions: map[key]*session{}, aborting: map[uint32]*session{}}
 	s.table.changed, s.table.graves.names, s.table.epoch = map[*session]struct{}{}, map[uint64]struct{}{}, time.Now()
 	s.notebook = notebook{path: c.Notebook, table: &s.table, urgent: make(chan chan struct{}, maxCallsPerEdge)}
 	for _, l := range []*intake.SparseLog{&s.strangers, &s.refusals, &s.failures, &s.aborts, &s.edges.lost, &s.table.overflow, &s.notebook.failures} {

@@ -34,18 +34,19 @@ type session struct {
 
 // state is what the gateway knows of a session, and what it has still to do about it. All of its times but halved and booked are on the monotonic clock.
 type state struct {
-	edge    *edge
-	legs    [directions]leg
-	expires time.Time // Its reservations last no longer, as far as this gateway knows. They may end sooner.
-	booked  time.Time // This is the expiry that its edge has last shown since this start.
-	cut     time.Time // If its lifetime was shortened, it is over by then.
-	since   time.Time // This is when it was first seen. It is zero if that was before this start.
-	halved  time.Time // Its edge released one direction then.
-	touched time.Time // This is when it last had a request, or ended.
-	served  life      // This is of the connection on which this gateway last authorized it,
-	request requestID // for this request.
-	granted bool      // This gateway has authorized its latest revision, perhaps before this start.
-	ended   bool
+	edge     *edge
+	legs     [directions]leg
+	expires  time.Time // Its reservations last no longer, as far as this gateway knows. They may end sooner.
+	booked   time.Time // This is the expiry that its edge has last shown since this start.
+	recalled time.Time // This was its sure end before this start, if the machine has run since.
+	cut      time.Time // If its lifetime was shortened, it is over by then.
+	since    time.Time // This is when it was first seen. It is zero if that was before this start.
+	halved   time.Time // Its edge released one direction then.
+	touched  time.Time // This is when it last had a request, or ended.
+	served   life      // This is of the connection on which this gateway last authorized it,
+	request  requestID // for this request.
+	granted  bool      // This gateway has authorized its latest revision, perhaps before this start.
+	ended    bool
 
 	doubts      []sighting // These were seen before a listing that showed another revision, so the edge may have lost them.
 	strays      []tag      // These are of unanswered admits. The peer was told that those failed.
@@ -140,8 +141,11 @@ func (s *state) ends() time.Time {
 
 // sureUntil is the end that may be promised to a peer without asking the edge. It is zero if there is none.
 func (s *state) sureUntil() time.Time {
-	if !s.isActive() || s.booked.IsZero() {
+	if !s.isActive() {
 		return time.Time{}
+	}
+	if s.booked.IsZero() {
+		return s.recalled
 	}
 	if end := s.edge.clock.when(s.booked); end.Before(s.ends()) {
 		return end

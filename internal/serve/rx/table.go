@@ -12,6 +12,7 @@ const maxJobsPerSession = 16
 
 // table is the sessions of the whole fleet. Each runs its jobs one at a time and in order, and waits for no other.
 type table struct {
+	boot     Boot
 	limit    int
 	epoch    time.Time      // Its uptime counts from here.
 	tend     func(*session) // This is the job that a session's timer starts.
