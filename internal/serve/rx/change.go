@@ -87,12 +87,29 @@ func (a *authorization) changeFrom(ctx context.Context, e *edge, known state, be
 	mayKeepStamp := !mayBeStray && before.terms().stamp().ttl == 0
 	onlyRenews := mayKeepStamp && wanted.media() == before.terms().media()
 	o, renewed := a.write(ctx, e, before, wanted, !moved, onlyRenews)
-	if onlyRenews && next.ttl == 0 && !o.ok() && !o.is(codes.Aborted) && !o.isGone() { // An edge may refuse a new group, and still renew.
-		o, renewed = a.write(ctx, e, before, before.terms(), !moved, false)
-	}
-	a.noteWritten(a.session, o, wanted)
 	// Only one gateway may grant what the edge has not recorded. Its lowering could otherwise undo another's return to the old rate.
 	isScribe := known.wrote != "" && known.wrote == before.terms().stamp().tag
+	switch { // An edge may refuse a new group, and still renew.
+	case next.ttl > 0, o.ok(), o.is(codes.Aborted), o.isGone():
+	case onlyRenews:
+		o, renewed = a.write(ctx, e, before, before.terms(), !moved, false)
+	case mayKeepStamp && before.terms().covers(wanted) && !o.rejection.GetAdvisory():
+		kept, renewed := a.write(ctx, e, before, before.terms(), !moved, true) // This moves the revision, so the lowering can no longer land.
+		left := a.until(before.ends)
+		if renewed {
+			left = a.left()
+		}
+		switch {
+		case !kept.ok():
+		case isScribe:
+			return a.grant(e, kept, left, &unwritten{kept.held[up].GetRevision(), wanted})
+		case a.wish.covered:
+			return a.grant(e, kept, left, nil)
+		default:
+			return e.refusalFor(o)
+		}
+	}
+	a.noteWritten(a.session, o, wanted)
 	switch {
 	case o.ok() && renewed:
 		return a.grant(e, o, a.left(), nil)

@@ -72,6 +72,27 @@ func TestAnEdgeThatRefusesANewGroupStillRenews(t *testing.T) {
 	})
 }
 
+func TestAnEdgeWhoseLogIsFullRenewsACallThatStepsDown(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p, other := w.gateway(brief).call(), w.gateway(brief).connect(proxy)
+		w.edge.become(logFull)
+		for range 3 {
+			w.pass(5 * time.Second)
+			if got := p.gets(diam.Success, p.AAR(theCall, media(1, 40, 40))).Lifetime(); got < 9*time.Second {
+				w.Fatalf("the lifetime is %v", got)
+			}
+		}
+		update := rxpeer.Number(avp.RxRequestType, updateRequest)
+		other.gets(diam.UnableToComply, p.AAR(theCall, update, media(1, 30, 30)))
+		other.gets(diam.Success, p.AAR(theCall, append(shadow(30, 30, "covered"), update)...))
+		p.hearsNothing()
+		other.hearsNothing()
+		w.edge.become(well)
+		p.gets(diam.Success, p.AAR(theCall, media(1, 30, 30)))
+		w.holds(30, 30)
+	})
+}
+
 func TestOneCallGivesWayForTheLinksOfBothDirections(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		p := w.gateway(brief).call()

@@ -122,6 +122,7 @@ const (
 	renewing        // It refuses a new group.
 	slow            // Its answers take nearly all of a request's time.
 	deaf            // It answers reads, and changes never reach it.
+	logFull         // It answers a new group with unavailable.
 )
 
 type fakeEdge struct {
@@ -282,6 +283,8 @@ func (e *fakeEdge) decide(o *v1.Operation) *v1.Result {
 		return failure(codes.InvalidArgument)
 	case slices.ContainsFunc(e.tails, func(tail [2]uint64) bool { return tail[0] < named%lives && named%lives <= tail[1] }):
 		return failure(codes.DataLoss)
+	case e.fault == logFull && modify != nil && modify.GetGroup() != entry.GetGroup():
+		return failure(codes.Unavailable)
 	case e.fault == overdrawn && live && o.GetGet() == nil && o.GetRelease() == nil && reserve == nil,
 		e.fault == renewing && modify != nil && modify.GetGroup() != entry.GetGroup():
 		rejected.GetRejected().Reason = v1.Reason_REASON_CATCHING_UP
