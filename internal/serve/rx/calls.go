@@ -109,7 +109,9 @@ func (a *authorization) open(ctx context.Context, e *edge, subscriber netip.Addr
 	}
 	o := a.applyWithTTL(ctx, e, time.Now().Add(retryTime), reserve)
 	wait = noWait
-	o = a.settleForLess(ctx, e, o, 0, reserve)
+	if o = a.settleForLess(ctx, e, o, 0, reserve); o.ok() || o.rejection.GetAdvisory() {
+		a.retire(earlier)
+	}
 	switch {
 	case o.ok() && o.terms() == wanted:
 		a.noteWritten(a.session, o, wanted)

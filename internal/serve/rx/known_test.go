@@ -102,6 +102,39 @@ func TestKnownIssueARestartedKamailiosRefreshNeedsRoom(t *testing.T) {
 	})
 }
 
+func TestKnownIssueARestartedKamailioCannotEndACallWhoseEdgeIsAway(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p := w.gateway().connect(proxy)
+		p.gets(diam.Success, p.AAR("first", append(shadow(80, 80, "call:00000a1"), home)...))
+		w.edge.become(dead)
+		p.gets(diam.UnableToComply, p.AAR("second", append(shadow(1, 1, "call:00000a1", "resumes", "keeps", "ends"), home)...))
+		w.edge.become(well)
+		w.pass(4 * retryDebts)
+		w.holds(80, 80)
+	})
+}
+
+func TestKnownIssueARestartedKamailioCannotEndWhatTheOtherGatewayLetThrough(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.setTrial(true)
+		p, other := w.gateway().connect(proxy), w.gateway().connect(proxy)
+		p.gets(diam.Success, p.AAR(fillerCall, home, media(1, fakeCapacity, fakeCapacity)))
+		p.gets(diam.Success, p.AAR("first", append(shadow(80, 80, "call:00000a1"), home)...))
+		other.gets(diam.UnknownSessionID, p.AAR("second", append(shadow(1, 1, "call:00000a1", "resumes", "keeps", "ends"), home)...))
+		p.gets(diam.Success, p.STR(fillerCall))
+		w.pass(2 * retryDebts)
+		w.holds(80, 80)
+	})
+}
+
+func TestKnownIssueInATrialAMadeUpRouteBooksACall(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.setTrial(true)
+		w.gateway().connect(proxy).gets(diam.Success, proxy.AAR("made up", append(shadow(80, 80, "call:00000a1", "resumes"), home)...))
+		w.holds(80, 80)
+	})
+}
+
 func TestKnownIssueAGatewayThatHasNeverReachedAnEdgeRefusesARefresh(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		w.gateway().call()

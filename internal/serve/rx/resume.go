@@ -1,6 +1,7 @@
 package rx
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -29,9 +30,10 @@ var callUnknown = refusal(diameter.UnknownSessionID, "the call is no longer rese
 
 // predecessor is the session that a new one replaces. It is zero if there is none.
 type predecessor struct {
-	key   key
-	terms terms
-	class string
+	key    key
+	terms  terms
+	class  string
+	passed *session // This gateway has let it through, and goes on asking for it.
 }
 
 // opening returns the terms of a new session. What a restarted proxy says of a call comes from a phone,
@@ -61,6 +63,7 @@ func (a *authorization) endPredecessor(ctx context.Context, e *edge, p predecess
 	if p.key == "" {
 		return callUnknown
 	}
+	a.retire(p)
 	if o := e.apply(ctx, p.release()); !o.ok() {
 		return e.refusalFor(o)
 	}
@@ -87,5 +90,36 @@ func (a *authorization) findPredecessor(ctx context.Context, e *edge, owner stri
 	if err != nil {
 		return p, e.refusalFor(outcome{err: err})
 	}
-	return p, nil
+	return a.withPass(e, owner, p), nil
+}
+
+// withPass prefers what this gateway has let through in a trial, since the edge has less of that call, or nothing.
+func (a *authorization) withPass(e *edge, owner string, booked predecessor) predecessor {
+	if !a.hasCallsOnTrial(e.id) {
+		return booked
+	}
+	peer, _ := a.session.key.split()
+	a.table.mu.Lock()
+	defer a.table.mu.Unlock()
+	for call := range e.sessions {
+		if p := call.pass; p != nil && call != a.session && p.Owner == owner && a.wish.mark.isIn(p.Terms[up].Group) {
+			if of, _ := call.key.split(); of == peer {
+				return predecessor{cmp.Or(booked.key, call.key), p.Terms, p.Class, call}
+			}
+		}
+	}
+	return booked
+}
+
+// retire stops asking for a predecessor. What it has booked stays until its successor is admitted.
+func (s *Server) retire(p predecessor) {
+	if call := p.passed; call != nil {
+		s.table.locked(func() {
+			if call.pass = nil; !call.holds() {
+				s.table.end(call, debts{})
+			}
+			s.table.schedule(call)
+		})
+		s.notebook.keep(call)
+	}
 }

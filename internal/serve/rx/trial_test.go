@@ -68,3 +68,25 @@ func TestAGatewayServesASessionIDAgainThatHadEndedUnbooked(t *testing.T) {
 		w.holds(80, 80)
 	})
 }
+
+func TestARestartedProxyTakesOverOrEndsACallThatWasLetThrough(t *testing.T) {
+	for _, ends := range []bool{false, true} {
+		inWorld(t, 1, func(w *world) {
+			w.setTrial(true)
+			p := w.gateway().connect(proxy)
+			p.gets(diam.Success, p.AAR(fillerCall, home, media(1, fakeCapacity, fakeCapacity)))
+			p.gets(diam.Success, p.AAR("first", append(shadow(80, 80, "call:00000a1"), home)...))
+			want := 80
+			if ends {
+				want = 0
+				p.gets(diam.UnknownSessionID, p.AAR("second", append(shadow(1, 1, "call:00000a1", "resumes", "keeps", "ends"), home)...))
+			} else {
+				p.gets(diam.Success, p.AAR("second", append(shadow(1, 1, "call:00000a1", "resumes", "keeps"), home)...))
+			}
+			p.gets(diam.Success, p.STR(fillerCall))
+			w.edge.do(func() { clear(w.edge.book) })
+			w.pass(2 * retryDebts)
+			w.holds(want, want)
+		})
+	}
+}
