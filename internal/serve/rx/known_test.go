@@ -116,7 +116,7 @@ func TestKnownIssueARestartedKamailioCannotEndACallWhoseEdgeIsAway(t *testing.T)
 
 func TestKnownIssueARestartedKamailioCannotEndWhatTheOtherGatewayLetThrough(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
-		w.setTrial(true)
+		w.beginTrial()
 		p, other := w.gateway().connect(proxy), w.gateway().connect(proxy)
 		p.gets(diam.Success, p.AAR(fillerCall, home, media(1, fakeCapacity, fakeCapacity)))
 		p.gets(diam.Success, p.AAR("first", append(shadow(80, 80, "call:00000a1"), home)...))
@@ -129,7 +129,7 @@ func TestKnownIssueARestartedKamailioCannotEndWhatTheOtherGatewayLetThrough(t *t
 
 func TestKnownIssueInATrialAMadeUpRouteBooksACall(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
-		w.setTrial(true)
+		w.beginTrial()
 		w.gateway().connect(proxy).gets(diam.Success, proxy.AAR("made up", append(shadow(80, 80, "call:00000a1", "resumes"), home)...))
 		w.holds(80, 80)
 	})

@@ -10,13 +10,13 @@ import (
 	"headroom/client"
 )
 
-func (w *world) setTrial(on bool) {
-	d, err := client.NewDirectory(&v1.Directory{Nodes: []*v1.DirectoryNode{{Id: "0", Url: "http://localhost:1", OnTrial: on}}})
+func (w *world) beginTrial() {
+	d, err := client.NewDirectory(&v1.Directory{Nodes: []*v1.DirectoryNode{{Id: "0", Url: "http://localhost:1", OnTrial: true}}})
 	w.check(err)
 	w.mu.Lock()
 	w.nodes = d.Edges()
 	w.mu.Unlock()
-	w.edge.do(func() { w.edge.advises = on })
+	w.edge.do(func() { w.edge.advises = true })
 }
 
 const fillerCall = "pcscf.test;1;filler"
@@ -35,7 +35,7 @@ func TestAnUnbookedCallThatEndsAtTheOtherGatewayDoesNotStayBooked(t *testing.T) 
 	for _, updated := range []bool{false, true} {
 		for _, roomAfter := range []time.Duration{0, 5 * time.Minute} {
 			inWorld(t, 1, func(w *world) {
-				w.setTrial(true)
+				w.beginTrial()
 				p, other := w.gateway().connect(proxy), w.gateway().connect(proxy)
 				p.gets(diam.Success, p.AAR(fillerCall, home, media(1, fakeCapacity, fakeCapacity)))
 				p.gets(diam.Success, p.AAR(theCall, home, media(1, 80, 80)))
@@ -58,7 +58,7 @@ func TestAnUnbookedCallThatEndsAtTheOtherGatewayDoesNotStayBooked(t *testing.T) 
 
 func TestAGatewayServesASessionIDAgainThatHadEndedUnbooked(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
-		w.setTrial(true)
+		w.beginTrial()
 		p := w.gateway().connect(proxy)
 		p.gets(diam.UnknownSessionID, p.STR(theCall))
 		w.passConnected(3*remembered, p)
@@ -72,7 +72,7 @@ func TestAGatewayServesASessionIDAgainThatHadEndedUnbooked(t *testing.T) {
 func TestARestartedProxyTakesOverOrEndsACallThatWasLetThrough(t *testing.T) {
 	for _, ends := range []bool{false, true} {
 		inWorld(t, 1, func(w *world) {
-			w.setTrial(true)
+			w.beginTrial()
 			p := w.gateway().connect(proxy)
 			p.gets(diam.Success, p.AAR(fillerCall, home, media(1, fakeCapacity, fakeCapacity)))
 			p.gets(diam.Success, p.AAR("first", append(shadow(80, 80, "call:00000a1"), home)...))
