@@ -133,16 +133,29 @@ func isBarred(err error) bool {
 	return code == codes.FailedPrecondition || code == codes.AlreadyExists || code == codes.DataLoss
 }
 
-// releaseOf returns the request that ends a session's reservation, and no other.
-func (n *renewer) releaseOf(s *Session) *v1.ReleaseRequest {
+// letGo ends a session, and returns the request that ends its reservation and no other. If the session ends only now, it also
+// returns any ask that is unanswered. After an earlier end, a later session may have made the same request.
+func (n *renewer) letGo(s *Session) (release *v1.ReleaseRequest, unanswered *v1.ReserveRequest) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	r := &s.renewal
-	release := &v1.ReleaseRequest{Id: r.terms.Id, Tenant: r.terms.Tenant, Revision: cmp.Or(r.terms.Revision, nobodysRevision)}
-	if r.excuse.mayHold {
-		release.Revision = 0
+	if r.excuse.mayHold && s.Err() == nil {
+		unanswered = r.excuse.wish
 	}
-	return release
+	s.finish(ErrReleased)
+	return &v1.ReleaseRequest{Id: r.terms.Id, Tenant: r.terms.Tenant, Revision: cmp.Or(r.terms.Revision, nobodysRevision)}, unanswered
+}
+
+// takeBack releases the reservation that an unanswered ask has made, if there is one.
+func (c *Client) takeBack(ctx context.Context, ask *v1.ReserveRequest) error {
+	held, err := c.getIn(ctx, ask.Tenant, ask.Id)
+	if mayBeFor(held, &v1.EnsureRequest{Owner: ask.Owner, Path: ask.Path, Links: ask.Links, Kbps: ask.Kbps, Group: ask.Group, Options: ask.Options}) {
+		return c.release(ctx, &v1.ReleaseRequest{Id: ask.Id, Tenant: ask.Tenant, Revision: held.Revision})
+	}
+	if cutShort(err) {
+		return err
+	}
+	return nil
 }
 
 // modifyOrGoAhead is Modify, once it is the only one.
@@ -150,8 +163,11 @@ func (s *Session) modifyOrGoAhead(ctx context.Context, request *v1.ModifyRequest
 	n, x := s.client.renewer, &s.renewal.excuse
 	n.mu.Lock()
 	request, wish := merged(x.unmet, request), x.wish
-	if wish != nil && s.Err() == nil {
+	if wish != nil {
 		defer n.mu.Unlock()
+		if s.Err() != nil {
+			return nil, errNeverBooked
+		}
 		s.wishFor(changed(wish, request))
 		x.barredUntil = n.now().Add(s.ttl + 2*call.DeadTime) // An ask with the old terms may land first.
 		s.keepAskingFor(request, x.advice)

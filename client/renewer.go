@@ -114,12 +114,6 @@ func (n *renewer) enrol(s *Session, begin func() time.Duration) {
 	}
 }
 
-func (n *renewer) remove(s *Session, cause error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	s.finish(cause)
-}
-
 func (n *renewer) termsOf(s *Session) terms {
 	n.mu.Lock()
 	defer n.mu.Unlock()

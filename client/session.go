@@ -23,7 +23,10 @@ var (
 	ErrReleased = errors.New("the session has released its reservation")
 )
 
-var errAnothers = reason.NotLive.New("the revision is not one of this session's reservation")
+var (
+	errAnothers    = reason.NotLive.New("the revision is not one of this session's reservation")
+	errNeverBooked = reason.NotLive.New("the session has ended, and has no reservation")
+)
 
 // Session keeps one reservation live until Release. It renews the reservation for its ttl whenever
 // about a third of that has passed. If the edge has lost the reservation or a change to it with its
@@ -192,6 +195,9 @@ func (s *Session) modifyAt(ctx context.Context, latest terms, from *v1.Reservati
 // Release ends the session and its reservation. It may be repeated, and called after a loss. If it
 // fails, the reservation expires by itself.
 func (s *Session) Release(ctx context.Context) error {
-	s.client.renewer.remove(s, ErrReleased)
-	return s.client.release(ctx, s.client.renewer.releaseOf(s))
+	release, unanswered := s.client.renewer.letGo(s)
+	if err := s.client.release(ctx, release); err != nil || unanswered == nil {
+		return err
+	}
+	return s.client.takeBack(ctx, unanswered)
 }

@@ -48,12 +48,14 @@ type SoftSession struct {
 	closed bool
 
 	// The rest is the goroutine's.
-	status   SoftStatus
-	played   *v1.EnsureRequest // A change that fails goes back to this.
-	sequence uint64
-	ours     bool              // The id may be live by this session's doing,
-	asked    *v1.EnsureRequest // for this wish's class, owner and tenant.
-	unwished bool              // The last answer showed it as live with other terms, which the call has renewed.
+	status    SoftStatus
+	played    *v1.EnsureRequest // A change that fails goes back to this.
+	sequence  uint64
+	ours      bool              // The id may be live by this session's doing,
+	asked     *v1.EnsureRequest // for this wish.
+	heldUntil time.Time         // An answer has shown that it is, for so long
+	edge      string            // and at this edge, if a gateway says which.
+	unwished  bool              // The last answer showed it as live with other terms, which the call has renewed.
 }
 
 // NewSoftSession begins a session that wishes nothing yet. It calls onChange from its own goroutine, before
@@ -149,6 +151,11 @@ func (s *SoftSession) report(status SoftStatus) {
 
 func sameHolder(a, b *v1.EnsureRequest) bool {
 	return a.Class == b.Class && a.Owner == b.Owner && a.Tenant == b.Tenant
+}
+
+// mayBeFor reports whether an unanswered request for a wish may have made a reservation, which may be nil.
+func mayBeFor(held *v1.Reservation, wish *v1.EnsureRequest) bool {
+	return held != nil && held.Owner == wish.Owner && covers(held, wish)
 }
 
 // covers reports whether a reservation is one of a wish's options.

@@ -8,9 +8,14 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/api/reason"
 	"headroom/internal/host/stopwatch"
@@ -44,7 +49,13 @@ func (s *SoftSession) keep(terms *v1.EnsureRequest) (err error) {
 		sent, overdue := stopwatch.Now(), reason.Of(err) == reason.Overdue && s.status.Playing == nil
 		// Its old reservation is in the way after a blackout, or if that has another holder. Nothing flows on it.
 		clears := s.ours && (overdue || !sameHolder(s.asked, terms))
-		answer, failure := s.ask(w, s.sequence, clears)
+		var answer *v1.EnsureResponse
+		var failure error
+		if clears {
+			failure = s.clear(w, overdue)
+		} else {
+			answer, failure = s.ensure(w, s.sequence)
+		}
 		if reason.Of(failure) == reason.IDInUse && s.played == nil && !looked {
 			failure = s.look(w)
 			if looked = failure == nil; looked {
@@ -55,7 +66,7 @@ func (s *SoftSession) keep(terms *v1.EnsureRequest) (err error) {
 			break
 		}
 		if clears && !mayPass(failure) {
-			s.ours = false
+			s.ours, s.heldUntil = false, time.Time{}
 			continue
 		}
 		if answer.GetOutdated() && s.played == nil { // This box has restarted, with a clock that is behind.
@@ -65,7 +76,9 @@ func (s *SoftSession) keep(terms *v1.EnsureRequest) (err error) {
 		if err = failure; err == nil {
 			err = s.weigh(w, answer, sent)
 		}
-		s.ours = !isAnothers(err)
+		if s.ours = !isAnothers(err); isOver(err) {
+			s.heldUntil = time.Time{}
+		}
 		if overdue && reason.Of(err) == reason.Overdue { // The Release was below the edge's sequence, which this error does not show.
 			s.sequence += softAge
 		}
@@ -104,9 +117,11 @@ func (s *SoftSession) weigh(w *softWish, answer *v1.EnsureResponse, sent time.Ti
 		return &OutdatedError{answer.GetSequence(), standingIn(answer)}
 	}
 	held, now := cmp.Or(answer.GetAdmitted(), answer.GetStanding()), stopwatch.Now()
+	if held != nil || !answer.GetRejected().GetEarlierMayBeLive() {
+		s.heldUntil = endOf(answer, sent)
+	}
 	if s.unwished = held != nil && !covers(held, w.terms); held != nil && !s.unwished {
-		left := answer.GetExpiresIn().AsDuration()
-		w.book(held, sent.Add(left-left/softDriftPart-s.timeout()/4))
+		w.book(held, s.heldUntil.Add(-s.timeout()/4))
 	} else if held != nil || !w.booked.After(now) || answer.GetRejected() != nil && !answer.GetRejected().GetEarlierMayBeLive() {
 		held, w.booked, w.expiry = nil, time.Time{}, time.Time{}
 		s.raiseSequence() // A repeat is not weighed again.
@@ -134,6 +149,12 @@ func (s *SoftSession) weigh(w *softWish, answer *v1.EnsureResponse, sent time.Ti
 // Two clocks may run apart by one part in so many.
 const softDriftPart = 1000
 
+// endOf is when the reservation that an answer shows ends, at the earliest.
+func endOf(answer *v1.EnsureResponse, sent time.Time) time.Time {
+	left := answer.GetExpiresIn().AsDuration()
+	return sent.Add(left - left/softDriftPart)
+}
+
 // book moves the booking no further than the stated expiry has moved, since an edge that was frozen grants less than it thinks.
 func (w *softWish) book(held *v1.Reservation, until time.Time) {
 	expiry := held.ExpiresAt.AsTime()
@@ -149,9 +170,11 @@ func (s *SoftSession) raiseSequence() {
 
 // look finds out whether the id has another class from before a restart. An Ensure that is outdated has the edge show that.
 func (s *SoftSession) look(w *softWish) error {
-	answer, err := s.ask(w, 1, false)
+	sent := stopwatch.Now()
+	answer, err := s.ensure(w, 1)
 	if old := answer.GetStanding(); old != nil && old.Owner == w.terms.Owner {
 		s.asked = &v1.EnsureRequest{Class: old.Class, Owner: old.Owner, Tenant: w.terms.Tenant}
+		s.heldUntil = endOf(answer, sent)
 		s.raiseSequence()
 	}
 	return err
@@ -160,46 +183,77 @@ func (s *SoftSession) look(w *softWish) error {
 // dropUnwished releases a reservation on which nothing flows, since each wish that fails would renew it.
 func (s *SoftSession) dropUnwished() {
 	if s.ours && s.unwished && !s.interrupted() {
-		_, _ = s.ask(&softWish{terms: s.asked, until: stopwatch.Now().Add(s.timeout())}, s.sequence, true) // If that fails, it expires.
+		_ = s.clear(&softWish{until: stopwatch.Now().Add(s.timeout())}, false) // If that fails, it expires.
 	}
 }
 
-// ask sends an Ensure, or a Release if it clears the way, and gives that up if the wish ends first.
-func (s *SoftSession) ask(w *softWish, sequence uint64, clears bool) (answer *v1.EnsureResponse, err error) {
-	const usualWait = 200 * time.Millisecond
-	release := s.releaseRequest()
-	if clears {
-		s.unwished = false
-		s.raiseSequence() // A late copy must not end what follows.
-	} else {
-		s.ours, s.asked = true, w.terms
+// holds reports whether an answer has shown that the id is live, and this session's.
+func (s *SoftSession) holds() bool { return stopwatch.Now().Before(s.heldUntil) }
+
+// edgeFor returns the edge that holds the reservation, or else the one that serves the subscriber now.
+func (s *SoftSession) edgeFor(held bool) v1.AdmissionServiceClient {
+	if held {
+		return s.client.by(route{edge: s.edge}).Admission
 	}
+	return s.client.Admission
+}
+
+func (s *SoftSession) ensure(w *softWish, sequence uint64) (answer *v1.EnsureResponse, err error) {
+	const usualWait = 200 * time.Millisecond
+	s.ours, s.asked = true, w.terms
 	r := proto.CloneOf(w.terms)
 	r.Id, r.Sequence, r.Ttl, r.Wait = s.id, sequence, durationpb.New(s.options.TTL), durationpb.New(min(usualWait, s.timeout()/2))
+	var header metadata.MD
+	to := s.edgeFor(s.status.Playing != nil && s.holds())
+	if s.ask(w, func(ctx context.Context) { answer, err = to.Ensure(ctx, r, grpc.Header(&header)) }); err != nil {
+		return nil, err
+	}
+	if edge := cmp.Or(header.Get(api.EdgeHeader)...); edge == s.edge || !s.holds() {
+		s.edge = edge
+		return answer, nil
+	}
+	_ = s.clear(w, false) // The subscriber has moved, and what it has left behind may have been in the way. If this fails, that expires.
+	s.heldUntil = time.Time{}
+	return s.ensure(w, s.sequence)
+}
+
+// clear releases the id to make way for a wish.
+func (s *SoftSession) clear(w *softWish, overdue bool) (err error) {
+	s.ask(w, func(ctx context.Context) { err = s.release(ctx, overdue) })
+	s.unwished = false
+	s.raiseSequence() // A late copy must not end what follows.
+	return err
+}
+
+// ask makes a call, and gives that up if the wish ends first.
+func (s *SoftSession) ask(w *softWish, call func(context.Context)) {
 	ctx, cancel := context.WithTimeout(context.Background(), s.timeout())
 	answered := make(chan struct{})
 	go func() {
 		defer close(answered)
-		if clears {
-			_, err = s.client.Admission.Release(ctx, release)
-		} else {
-			answer, err = s.client.Admission.Ensure(ctx, r)
-		}
+		call(ctx)
 	}()
 	s.sleep(w, w.until.Sub(stopwatch.Now()), answered)
 	cancel()
 	<-answered
-	return answer, err
-}
-
-func (s *SoftSession) releaseRequest() *v1.ReleaseRequest {
-	return &v1.ReleaseRequest{Id: s.id, Sequence: s.sequence, Tenant: s.asked.GetTenant()}
 }
 
 func (s *SoftSession) sendRelease() error {
 	ctx, cancel := context.WithTimeout(context.Background(), s.timeout())
 	defer cancel()
-	_, err := s.client.Admission.Release(ctx, s.releaseRequest())
+	return s.release(ctx, false)
+}
+
+// release looks first, unless an answer has shown that the id is this session's or overdue.
+func (s *SoftSession) release(ctx context.Context, overdue bool) error {
+	held := s.holds()
+	if !held && !overdue {
+		found, err := s.client.Admission.Get(ctx, &v1.GetRequest{Id: s.id, Tenant: s.asked.Tenant})
+		if gone := status.Code(err) == codes.NotFound || reason.Of(err) == reason.Overdue; !gone && !mayBeFor(found.GetReservation(), s.asked) {
+			return err
+		}
+	}
+	_, err := s.edgeFor(held).Release(ctx, &v1.ReleaseRequest{Id: s.id, Sequence: s.sequence, Tenant: s.asked.Tenant})
 	return err
 }
 

@@ -1,19 +1,23 @@
 """The plain calls, as JSON over HTTP."""
 
+import collections
+import contextlib
 import http.client
 import ipaddress
 import json
 import os
+import re
 import selectors
 import ssl
-import threading
 import urllib.parse
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, Self, cast
 
+from .deadline import Deadline
 from .messages import Decision, EnsureRequest, EnsureResponse, HintRequest, Json, Reservation, ReserveRequest
 
 _MOST_IDLE = 8
+_EDGE, _SUBSCRIBER = "Headroom-Edge", "Headroom-Subscriber"
 _TRANSIENT = ("unavailable", "deadline_exceeded", "internal", "canceled", "unknown")
 _CODES = (
     *_TRANSIENT,
@@ -63,6 +67,14 @@ def _is_loopback(host: str) -> bool:
         return False
 
 
+def _read_token(text: str) -> str:
+    """Takes a token as an editor or a shell may have saved it. An error of http.client's would quote it."""
+    token = text.removeprefix("\ufeff").strip()
+    if not re.fullmatch("[!-~]*", token):
+        raise ValueError("the token is not one word of ASCII; a token file holds only the token")
+    return token
+
+
 class _Address:
     """One node, and the idle connections to it."""
 
@@ -75,13 +87,15 @@ class _Address:
         self._url, self._host = url, parts.hostname
         self._tls = (tls or ssl.create_default_context()) if parts.scheme == "https" else None
         self._port = parts.port or (443 if self._tls else 80)
-        self._idle: list[http.client.HTTPConnection] = []
-        self._lock = threading.Lock()
+        # A process uses only the connections that it has opened. A deque needs no lock, which a fork could leave held.
+        self._idle: dict[int, collections.deque[http.client.HTTPConnection]] = {}
 
-    def post(self, path: str, body: bytes, headers: Mapping[str, str], timeout: float) -> Json:
+    def post(self, path: str, body: bytes, headers: Mapping[str, str], timeout: float) -> tuple[Json, str]:
+        """Returns the answer, and the edge that gave it if a gateway says which."""
+        deadline = Deadline(timeout)
         connection = self._take_idle() or self._connect(timeout)
         try:
-            connection.sock.settimeout(timeout)
+            deadline.bind(connection)
             connection.request("POST", path, body, headers)
             response = connection.getresponse()
             answer = response.read()
@@ -91,22 +105,28 @@ class _Address:
                 self.close()  # A router that has forgotten this connection has forgotten the idle ones too.
                 raise CallError("deadline_exceeded", "TIMED_OUT", f"{self._url} did not answer in time") from error
             raise CallError("unavailable", "UNAVAILABLE", f"the connection to {self._url} broke: {error}") from error
-        with self._lock:
-            if connection.sock and len(self._idle) < _MOST_IDLE:
-                self._idle.append(connection)
-            else:
-                connection.close()
-        return _read_answer(response.status, answer)
+        idle = self._idle.setdefault(os.getpid(), collections.deque())
+        if connection.sock and len(idle) < _MOST_IDLE:
+            idle.append(connection)
+        else:
+            connection.close()
+        return _read_answer(response.status, answer), response.getheader(_EDGE, "")
+
+    def _pop_idle(self) -> Iterator[http.client.HTTPConnection]:
+        for process in self._idle.keys() - {os.getpid()}:
+            for inherited in self._idle.pop(process, ()):
+                inherited.close()  # That sends nothing, so the parent's copy stays open.
+        with contextlib.suppress(KeyError, IndexError):
+            while True:
+                yield self._idle[os.getpid()].pop()
 
     def _take_idle(self) -> http.client.HTTPConnection | None:
-        with self._lock:
-            while self._idle:
-                connection = self._idle.pop()
-                with selectors.DefaultSelector() as selector:
-                    selector.register(connection.sock, selectors.EVENT_READ)
-                    if not selector.select(0):  # Only its end could be waiting to be read.
-                        return connection
-                connection.close()
+        for connection in self._pop_idle():
+            with selectors.DefaultSelector() as selector:
+                selector.register(connection.sock, selectors.EVENT_READ)
+                if not selector.select(0):  # Only its end could be waiting to be read.
+                    return connection
+            connection.close()
         return None
 
     def _connect(self, timeout: float) -> http.client.HTTPConnection:
@@ -123,16 +143,15 @@ class _Address:
         return connection
 
     def close(self) -> None:
-        with self._lock:
-            while self._idle:
-                self._idle.pop().close()
+        for connection in self._pop_idle():
+            connection.close()
 
 
 class Client:
-    """Calls one edge, or a gateway. Threads may share it. It follows no redirect, and uses no proxy.
+    """Calls one edge, or a gateway. Threads and forked processes may share it. It follows no redirect, and uses no proxy.
 
     Give both addresses of an edge that has a standby. A call goes on to the other if the first has done nothing with it.
-    After any other failure that may pass, the next call begins at the other. The timeout is for each wait on the network.
+    After any other failure that may pass, the next call begins at the other. The timeout is for each address that a call tries.
     """
 
     def __init__(
@@ -145,6 +164,7 @@ class Client:
         subscriber: str = "",
         timeout: float = 12,
     ) -> None:
+        token = _read_token(token or "")
         tls = ssl.create_default_context(cadata=ca) if ca else None
         self._addresses = [_Address(url, tls, bool(token)) for url in ([addresses] if isinstance(addresses, str) else addresses)]
         if not self._addresses:
@@ -152,8 +172,8 @@ class Client:
         headers = {
             "Content-Type": "application/json",
             "Authorization": token and f"Bearer {token}",
-            "Headroom-Edge": edge,
-            "Headroom-Subscriber": subscriber,
+            _EDGE: edge,
+            _SUBSCRIBER: subscriber,
         }
         self._headers = {name: value for name, value in headers.items() if value}
         self._timeout, self._leader = timeout, 0
@@ -167,11 +187,25 @@ class Client:
 
     def call(self, method: str, request: Mapping[str, object], timeout: float | None = None) -> Json:
         """Calls any method of AdmissionService that is not a stream, or raises CallError."""
+        return self._send(method, request, self._headers, timeout)[0]
+
+    def _call_at(self, edge: str | None, method: str, request: Mapping[str, object], timeout: float) -> tuple[Json, str]:
+        """Also returns the edge that has answered. Given that, a session's call reaches it again after its subscriber has moved."""
+        if not edge:
+            try:
+                return self._send(method, request, self._headers, timeout)
+            except CallError as error:
+                if edge is None or error.reason != "WRONG_EDGE":
+                    raise
+        headers = {name: value for name, value in self._headers.items() if name != _SUBSCRIBER}
+        return self._send(method, request, headers | ({_EDGE: edge} if edge else {}), timeout)
+
+    def _send(self, method: str, request: Mapping[str, object], headers: Mapping[str, str], timeout: float | None) -> tuple[Json, str]:
         path, body = f"/headroom.v1.AdmissionService/{method}", json.dumps(request).encode()
         at, untried = self._leader, len(self._addresses)
         while True:
             try:
-                return self._addresses[at].post(path, body, self._headers, timeout or self._timeout)
+                return self._addresses[at].post(path, body, headers, timeout or self._timeout)
             except CallError as error:
                 if error.transient:
                     self._leader = at = (at + 1) % len(self._addresses)

@@ -4,13 +4,14 @@ import copy
 import datetime
 import logging
 import math
+import os
 import random
 import threading
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from concurrent.futures import Future
 from dataclasses import dataclass
-from typing import Self, cast
+from typing import Self, TypeVar, cast
 
 from .client import CallError, Client
 from .messages import EnsureResponse, Json, Option, Rejection, Reservation, Terms, duration, seconds
@@ -22,6 +23,8 @@ _LEAP = 2**32  # Calls that a box made before its restart may yet arrive, with s
 _AGE = 2**42  # No clock is so many milliseconds behind.
 _NOT_OURS = ("ID_IN_USE", "OUTDATED")
 _OVER = (*_NOT_OURS, "ID_ENDED", "MAYBE_LOST")
+
+_T = TypeVar("_T")
 
 
 class RejectedError(Exception):
@@ -72,6 +75,7 @@ class Session:
 
     on_change runs on the session's thread, before the next call to the edge, so it must stop the stream and return quickly.
     A new wish is asked for until the patience is over. The ttl and the patience are in seconds.
+    A session stays with the process that made it. In a forked child it reports nothing, tune raises, and release does nothing.
     """
 
     def __init__(self, client: Client, id: str, on_change: Callable[[Status], None], *, ttl: float = 90, patience: float = 5) -> None:
@@ -79,6 +83,7 @@ class Session:
             raise ValueError("the ttl must be above zero")
         self._client, self._id, self._on_change, self._ttl, self._patience = client, id, on_change, ttl, patience
         self._timeout = min(2, ttl / 6)
+        self._process = os.getpid()
         self._wake = threading.Event()
         self._lock = threading.Lock()
         self._latest: Terms | None = None  # The thread has yet to take this up.
@@ -87,7 +92,8 @@ class Session:
         self._status = Status()
         self._played: Terms | None = None  # A change that fails goes back to this.
         self._sequence = 0
-        self._ours, self._holder = False, _holder({})  # The id may be live by this session's doing, and for whom.
+        self._ours, self._asked = False, Terms()  # The id may be live by this session's doing, and for which wish.
+        self._held_until, self._edge = -math.inf, ""  # An answer has shown that it is, for so long and at this edge.
         self._unwished = False  # The last answer showed the id as live with other terms, which the call has renewed.
         self._booked, self._expiry = -math.inf, math.inf  # The booking's end by the stopwatch, and as the edge states it.
         self._until = -math.inf  # The wish is given up then.
@@ -96,6 +102,8 @@ class Session:
 
     def tune(self, wish: Terms) -> None:
         """States a new wish, and returns at once. The last one wins."""
+        if self._inherited():
+            raise RuntimeError("the session belongs to the process that made it; make a new one after a fork")
         with self._lock:
             if self._closed:
                 raise RuntimeError("the session has been released")
@@ -104,6 +112,8 @@ class Session:
 
     def release(self) -> None:
         """Stops the stream, and ends the session. If the edge cannot be told within the patience, the reservation expires."""
+        if self._inherited():
+            return
         self._closed = True
         self._wake.set()
         if threading.current_thread() is not self._thread:
@@ -114,6 +124,9 @@ class Session:
 
     def __exit__(self, *_: object) -> None:
         self.release()
+
+    def _inherited(self) -> bool:
+        return os.getpid() != self._process
 
     def _run(self) -> None:
         while not self._closed:
@@ -146,8 +159,8 @@ class Session:
         while now() < self._until and not self._interrupted():
             sent, overdue = now(), error is not None and error.reason == "OVERDUE" and self._status.playing is None
             # Its old reservation is in the way after a blackout, or if that has another holder. Nothing flows on it.
-            clears = self._ours and (overdue or self._holder != _holder(wish))
-            answer = self._clear() if clears else self._ensure(wish, self._sequence)
+            clears = self._ours and (overdue or _holder(self._asked) != _holder(wish))
+            answer = self._clear(overdue) if clears else self._ensure(wish, self._sequence)
             if isinstance(answer, CallError) and answer.reason == "ID_IN_USE" and self._played is None and not looked:
                 answer = self._look(wish)
                 if looked := isinstance(answer, dict):
@@ -155,13 +168,15 @@ class Session:
             if answer is None:
                 break
             if clears and not (isinstance(answer, CallError) and answer.transient):
-                self._ours = False
+                self._ours, self._held_until = False, -math.inf
                 continue
             if not isinstance(answer, CallError) and answer.get("outdated") and self._played is None:
                 self._sequence = int(answer["sequence"]) + _LEAP  # This box has restarted, with a clock that is behind.
                 continue
             if error := answer if isinstance(answer, CallError) else self._weigh(wish, cast(EnsureResponse, answer), sent):
                 self._ours = error.reason not in _NOT_OURS
+                if error.reason in _OVER:
+                    self._held_until = -math.inf
                 if overdue and error.reason == "OVERDUE":  # The Release was below the edge's sequence, which this error does not show.
                     self._sequence += _AGE
                 if error.reason in _OVER or (self._status.playing is None and not error.transient):
@@ -183,6 +198,10 @@ class Session:
             return CallError("aborted", "OUTDATED", "another caller is using the id")
         held, rejected = answer.get("admitted") or answer.get("standing"), answer.get("rejected")
         self._unwished = held is not None and not _covers(held, wish)
+        if held:
+            self._held_until = sent + seconds(answer["expiresIn"]) / _DRIFT
+        elif not (rejected and rejected.get("earlierMayBeLive")):
+            self._held_until = -math.inf
         if held and not self._unwished:
             self._book(held, sent + seconds(answer["expiresIn"]) / _DRIFT - self._timeout / 4)
         elif held or self._booked <= now() or (rejected and not rejected.get("earlierMayBeLive")):
@@ -224,20 +243,38 @@ class Session:
             self._on_change(status)
         except Exception:
             logging.getLogger(__name__).exception("on_change has failed")
+        if self._inherited():  # on_change has forked, and this is the child's copy of the thread.
+            raise SystemExit
 
     def _raise_sequence(self) -> None:
         self._sequence = max(self._sequence + 1, time.time_ns() // 1_000_000)
 
+    def _holding_edge(self) -> str | None:
+        return self._edge if now() < self._held_until else None
+
     def _ensure(self, wish: Terms, sequence: int) -> Json | CallError | None:
-        self._ours, self._holder = True, _holder(wish)
+        """A renewal goes to the edge that holds the reservation, and a new wish to the one that serves the subscriber now."""
+        self._ours, self._asked = True, wish
         wait = duration(min(0.2, self._timeout / 2))
-        return self._ask("Ensure", {**wish, "id": self._id, "sequence": str(sequence), "ttl": duration(self._ttl), "wait": wait})
+        request = {**wish, "id": self._id, "sequence": str(sequence), "ttl": duration(self._ttl), "wait": wait}
+        at = self._holding_edge() if self._status.playing is not None else None
+        reply = self._ask(lambda: self._client._call_at(at, "Ensure", request, self._timeout))
+        if not isinstance(reply, tuple):
+            return reply
+        answer, edge = reply
+        if self._holding_edge() in (None, edge):
+            self._edge = edge
+            return answer
+        self._clear()  # The subscriber has moved, and what it has left behind may have been in the way.
+        self._held_until = -math.inf
+        return self._ensure(wish, self._sequence)
 
     def _look(self, wish: Terms) -> Json | CallError | None:
         """The id may have another class from before a restart. An Ensure that is outdated has the edge show that."""
+        sent = now()
         answer = self._ensure(wish, 1)
-        if isinstance(answer, dict) and (old := answer.get("standing")) and old["owner"] == self._holder["owner"]:
-            self._holder["class"] = old["class"]
+        if isinstance(answer, dict) and (old := answer.get("standing")) and old["owner"] == _holder(wish)["owner"]:
+            self._asked, self._held_until = cast(Terms, {**wish, "class": old["class"]}), sent + seconds(answer["expiresIn"]) / _DRIFT
             self._raise_sequence()
         return answer
 
@@ -247,18 +284,18 @@ class Session:
             self._until = now() + self._timeout
             self._clear()
 
-    def _clear(self) -> Json | CallError | None:
-        request, self._unwished = self._release_request(), False
+    def _clear(self, overdue: bool = False) -> Json | CallError | None:
+        release, self._unwished = self._releaser(overdue), False
         self._raise_sequence()  # A late copy must not end what follows.
-        return self._ask("Release", request)
+        return self._ask(release)
 
-    def _ask(self, method: str, request: Mapping[str, object]) -> Json | CallError | None:
+    def _ask(self, call: Callable[[], _T]) -> _T | CallError | None:
         """Makes a call. It returns None if the wish ends first."""
-        answer: Future[Json | CallError] = Future()
+        answer: Future[_T | CallError] = Future()
 
         def send() -> None:
             try:
-                answer.set_result(self._client.call(method, request, self._timeout))
+                answer.set_result(call())
             except CallError as error:
                 answer.set_result(error)
             except (TypeError, ValueError) as error:
@@ -267,18 +304,39 @@ class Session:
                 answer.set_result(CallError("internal", "INTERNAL", repr(fault)))
             self._wake.set()
 
-        threading.Thread(target=send, daemon=True).start()  # A socket's timeout bounds each read, and not the call.
+        try:
+            threading.Thread(target=send, daemon=True).start()
+        except RuntimeError as fault:  # The process is out of threads.
+            return CallError("internal", "INTERNAL", repr(fault))
         self._sleep(self._until, answer.done)
         return answer.result() if answer.done() and now() < self._until and not self._interrupted() else None
 
-    def _release_request(self) -> Json:
-        return {"id": self._id, "sequence": str(self._sequence), "tenant": self._holder["tenant"]}
+    def _releaser(self, overdue: bool = False) -> Callable[[], Json]:
+        """Returns a call that releases the id. It looks first, unless an answer has shown that the id is this session's or overdue."""
+        at, wish, sequence = self._holding_edge(), self._asked, str(self._sequence)
+        name = {"id": self._id, "tenant": _holder(wish)["tenant"]}
+
+        def may_be_ours() -> bool:
+            try:
+                held = self._client.call("Get", name, self._timeout)["reservation"]
+            except CallError as error:
+                if error.code == "not_found" or error.reason == "OVERDUE":
+                    return True
+                raise
+            return held["owner"] == _holder(wish)["owner"] and _covers(held, wish)
+
+        def release() -> Json:
+            if at is None and not overdue and not may_be_ours():
+                return {}
+            return self._client._call_at(at, "Release", {**name, "sequence": sequence}, self._timeout)[0]
+
+        return release
 
     def _release(self) -> None:
         end = now() + self._patience
         while self._ours and now() < end:
             try:
-                self._client.call("Release", self._release_request(), self._timeout)
+                self._releaser()()
                 return
             except CallError as error:
                 if not error.transient:

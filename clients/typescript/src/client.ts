@@ -8,6 +8,8 @@ import { isIPv4 } from "node:net";
 import { text } from "node:stream/consumers";
 import type * as api from "./messages.js";
 
+const EDGE = "Headroom-Edge";
+const SUBSCRIBER = "Headroom-Subscriber";
 const TRANSIENT = ["unavailable", "deadline_exceeded", "internal", "canceled", "unknown"];
 const CODES = [
   ...TRANSIENT,
@@ -58,6 +60,31 @@ function readAnswer(status: number | undefined, body: string): object {
 
 const isLoopback = (host: string): boolean => host === "localhost" || host === "[::1]" || (isIPv4(host) && host.startsWith("127."));
 
+/** Takes a token as an editor or a shell may have saved it. */
+function readToken(text: string): string {
+  const token = text.trim();
+  if (!/^[!-~]*$/.test(token)) throw new TypeError("the token is not one word of ASCII; a token file holds only the token");
+  return token;
+}
+
+function readCredential(file: string): ClientOptions {
+  const text = new TextDecoder().decode(readFileSync(file));
+  try {
+    return JSON.parse(text) as ClientOptions;
+  } catch {
+    throw new TypeError(`${file} is not a credential file in JSON`); // The parser's own error would quote the token.
+  }
+}
+
+/** The edge is the one that has answered, if a gateway says which. */
+export interface Reply<Answer> {
+  answer: Answer;
+  edge: string;
+}
+
+/** This names a method of Client that is only for sessions. */
+export const callAt = Symbol("callAt");
+
 export interface ClientOptions {
   token?: string;
   /** The cluster's CA, as PEM. Without it the system's are trusted. */
@@ -87,7 +114,7 @@ class Address {
     this.agent = new this.#protocol.Agent({ keepAlive: true, maxFreeSockets: 8, ca });
   }
 
-  async post(path: string, body: string, headers: Record<string, string>, timeoutMs: number): Promise<object> {
+  async post(path: string, body: string, headers: Record<string, string>, timeoutMs: number): Promise<Reply<object>> {
     const request = this.#protocol.request(this.#url, { method: "POST", path, headers, agent: this.agent });
     let sent = false;
     let late = false;
@@ -101,7 +128,7 @@ class Address {
     request.on("error", () => undefined); // The reading below fails too.
     try {
       const [response] = (await once(request.end(body), "response")) as [http.IncomingMessage];
-      return readAnswer(response.statusCode, await text(response));
+      return { answer: readAnswer(response.statusCode, await text(response)), edge: String(response.headers[EDGE.toLowerCase()] ?? "") };
     } catch (error) {
       if (error instanceof CallError) throw error;
       const origin = this.#url.origin;
@@ -129,25 +156,43 @@ export class Client {
   constructor(addresses: string | string[], options: ClientOptions = {}) {
     this.#addresses = [addresses].flat().map((address) => new Address(address, options));
     if (this.#addresses.length === 0) throw new TypeError("give the edge's address");
-    if (options.token) this.#headers["Authorization"] = `Bearer ${options.token}`;
-    if (options.edge) this.#headers["Headroom-Edge"] = options.edge;
-    if (options.subscriber) this.#headers["Headroom-Subscriber"] = options.subscriber;
+    const token = readToken(options.token ?? "");
+    if (token) this.#headers["Authorization"] = `Bearer ${token}`;
+    if (options.edge) this.#headers[EDGE] = options.edge;
+    if (options.subscriber) this.#headers[SUBSCRIBER] = options.subscriber;
     this.#timeoutMs = options.timeoutMs ?? 12_000;
   }
 
   /** Takes the token and the CA from a file such as the cluster's client.json. */
   static fromCredential(addresses: string | string[], file: string, options: ClientOptions = {}): Client {
-    const { token, ca } = JSON.parse(new TextDecoder().decode(readFileSync(file))) as ClientOptions;
+    const { token, ca } = readCredential(file);
     return new Client(addresses, { ...options, token, ca: ca || undefined });
   }
 
   /** Calls any method of AdmissionService that is not a stream, or throws a CallError. */
   async call<Answer = unknown>(method: string, request: object, timeoutMs = this.#timeoutMs): Promise<Answer> {
+    return (await this.#send<Answer>(method, request, this.#headers, timeoutMs)).answer;
+  }
+
+  /** Given the edge of an earlier reply, the call reaches it again after the subscriber has moved. */
+  async [callAt]<Answer>(edge: string | undefined, method: string, request: object, timeoutMs: number): Promise<Reply<Answer>> {
+    if (!edge) {
+      try {
+        return await this.#send(method, request, this.#headers, timeoutMs);
+      } catch (error) {
+        if (edge === undefined || !(error instanceof CallError && error.reason === "WRONG_EDGE")) throw error;
+      }
+    }
+    const headers = Object.fromEntries(Object.entries(this.#headers).filter(([name]) => name !== SUBSCRIBER));
+    return this.#send(method, request, edge ? { ...headers, [EDGE]: edge } : headers, timeoutMs);
+  }
+
+  async #send<Answer>(method: string, request: object, headers: Record<string, string>, timeoutMs: number): Promise<Reply<Answer>> {
     const path = `/headroom.v1.AdmissionService/${method}`;
     const body = JSON.stringify(request);
     for (let at = this.#leader, untried = this.#addresses.length; ; ) {
       try {
-        return (await this.#addresses[at]?.post(path, body, this.#headers, timeoutMs)) as Answer;
+        return (await this.#addresses[at]?.post(path, body, headers, timeoutMs)) as Reply<Answer>;
       } catch (error) {
         if (!(error instanceof CallError) || !error.transient) throw error;
         this.#leader = at = (at + 1) % this.#addresses.length;

@@ -1,8 +1,8 @@
 // A reservation that follows one screen's wishes, on Ensure. docs/coding/clients.md has the rules that every client follows.
 
 import { setTimeout as delay } from "node:timers/promises";
-import { CallError, type Client } from "./client.js";
-import type { EnsureResponse, Option, Rejection, ReleaseRequest, Reservation, Terms } from "./messages.js";
+import { callAt, CallError, type Client } from "./client.js";
+import type { EnsureResponse, Option, Rejection, Reservation, Terms } from "./messages.js";
 import { now, SLEW } from "./stopwatch.js";
 
 const WAKE_CHECK_MS = 100; // No wait is longer, since a timer does not count a suspension.
@@ -67,6 +67,9 @@ function covers(held: Reservation, wish: Terms): boolean {
 
 const sameHolder = (a: Terms, b: Terms): boolean => (["class", "owner", "tenant"] as const).every((f) => (a[f] ?? "") === (b[f] ?? ""));
 
+/** When the reservation that an answer shows ends, at the earliest. */
+const endOf = (answer: EnsureResponse, sent: number): number => sent + parseFloat(answer.expiresIn ?? "0") * 1000 * (1 - SLEW);
+
 const duration = (ms: number): string => `${(ms / 1000).toFixed(3)}s`;
 
 /**
@@ -88,7 +91,9 @@ export class Session {
   #played?: Terms; // A change that fails goes back to this.
   #sequence = 0n;
   #ours = false; // The id may be live by this session's doing,
-  #asked: Terms = {}; // for this wish's class, owner and tenant.
+  #asked: Terms = {}; // for this wish.
+  #heldUntil = -Infinity; // An answer has shown that it is, for so long
+  #edge = ""; // and at this edge.
   #unwished = false; // The last answer showed the id as live with other terms, which the call has renewed.
   #booked = -Infinity; // The booking's end by the stopwatch,
   #expiry = Infinity; // and as the edge states it.
@@ -151,7 +156,7 @@ export class Session {
       const overdue = error?.reason === "OVERDUE" && !this.#status.playing;
       // Its old reservation is in the way after a blackout, or if that has another holder. Nothing flows on it.
       const clears = this.#ours && (overdue || !sameHolder(this.#asked, wish));
-      let answer = await (clears ? this.#clear() : this.#ensure(wish, this.#sequence));
+      let answer = await (clears ? this.#clear(overdue) : this.#ensure(wish, this.#sequence));
       if (answer instanceof CallError && answer.reason === "ID_IN_USE" && !this.#played && !looked) {
         answer = await this.#look(wish);
         looked = !(answer instanceof CallError);
@@ -160,6 +165,7 @@ export class Session {
       if (!answer) break;
       if (clears && !(answer instanceof CallError && answer.transient)) {
         this.#ours = false;
+        this.#heldUntil = -Infinity;
         continue;
       }
       if (!(answer instanceof CallError) && answer.outdated && !this.#played) {
@@ -169,6 +175,7 @@ export class Session {
       error = answer instanceof CallError ? answer : this.#weigh(wish, answer, sent);
       if (error) {
         this.#ours = !NOT_OURS.includes(error.reason);
+        if (OVER.includes(error.reason)) this.#heldUntil = -Infinity;
         if (overdue && error.reason === "OVERDUE") this.#sequence += AGE; // The Release was below the edge's, which this error does not show.
         if (OVER.includes(error.reason) || (!this.#status.playing && !error.transient)) return error;
       }
@@ -188,8 +195,10 @@ export class Session {
     if (answer.outdated) return new CallError("aborted", "OUTDATED", "another caller is using the id");
     let held = answer.admitted ?? answer.standing;
     this.#unwished = held !== undefined && !covers(held, wish);
+    if (held) this.#heldUntil = endOf(answer, sent);
+    else if (!answer.rejected?.earlierMayBeLive) this.#heldUntil = -Infinity;
     if (held && !this.#unwished) {
-      this.#book(held, sent + parseFloat(answer.expiresIn ?? "0") * 1000 * (1 - SLEW) - this.#timeout / 4);
+      this.#book(held, this.#heldUntil - this.#timeout / 4);
     } else if (held || this.#booked <= now() || (answer.rejected && !answer.rejected.earlierMayBeLive)) {
       held = undefined;
       this.#unbook();
@@ -245,18 +254,35 @@ export class Session {
     }
   }
 
-  #ensure(wish: Terms, sequence: bigint): Promise<Answer> {
+  #holdingEdge(): string | undefined {
+    return now() < this.#heldUntil ? this.#edge : undefined;
+  }
+
+  /** A renewal goes to the edge that holds the reservation, and a new wish to the one that serves the subscriber now. */
+  async #ensure(wish: Terms, sequence: bigint): Promise<Answer> {
     this.#ours = true;
     this.#asked = wish;
     const wait = duration(Math.min(200, this.#timeout / 2));
-    return this.#ask("Ensure", { ...wish, id: this.#id, sequence: String(sequence), ttl: duration(this.#ttl), wait });
+    const request = { ...wish, id: this.#id, sequence: String(sequence), ttl: duration(this.#ttl), wait };
+    const at = this.#status.playing && this.#holdingEdge();
+    const reply = await this.#ask(() => this.#client[callAt]<EnsureResponse>(at, "Ensure", request, this.#timeout));
+    if (!reply || reply instanceof CallError) return reply;
+    if ((this.#holdingEdge() ?? reply.edge) === reply.edge) {
+      this.#edge = reply.edge;
+      return reply.answer;
+    }
+    await this.#clear(); // The subscriber has moved, and what it has left behind may have been in the way.
+    this.#heldUntil = -Infinity;
+    return this.#ensure(wish, this.#sequence);
   }
 
   /** The id may have another class from before a restart. An Ensure that is outdated has the edge show that. */
   async #look(wish: Terms): Promise<Answer> {
+    const sent = now();
     const answer = await this.#ensure(wish, 1n);
     if (!(answer instanceof CallError) && answer?.standing?.owner === (wish.owner ?? "")) {
       this.#asked = { ...wish, class: answer.standing.class };
+      this.#heldUntil = endOf(answer, sent);
       this.#raiseSequence();
     }
     return answer;
@@ -269,18 +295,18 @@ export class Session {
     await this.#clear();
   }
 
-  #clear(): Promise<Answer> {
+  #clear(overdue = false): Promise<Answer> {
     this.#unwished = false;
-    const request = this.#releaseRequest();
+    const release = this.#releaser(overdue);
     this.#raiseSequence(); // A late copy must not end what follows.
-    return this.#ask("Release", request);
+    return this.#ask(release);
   }
 
-  async #ask(method: string, request: object): Promise<Answer> {
-    let answer: Answer;
+  async #ask<T>(call: () => Promise<T>): Promise<T | CallError | undefined> {
+    let answer: T | CallError | undefined;
     void (async () => {
       try {
-        answer = await this.#client.call<EnsureResponse>(method, request, this.#timeout);
+        answer = await call();
       } catch (error) {
         answer = error instanceof CallError ? error : new CallError("invalid_argument", "INVALID_REQUEST", String(error));
       }
@@ -290,14 +316,29 @@ export class Session {
     return now() < this.#until && !this.#interrupted() ? answer : undefined;
   }
 
-  #releaseRequest(): ReleaseRequest {
-    return { id: this.#id, sequence: String(this.#sequence), tenant: this.#asked.tenant };
+  /** Returns a call that releases the id. It looks first, unless an answer has shown that the id is this session's or overdue. */
+  #releaser(overdue = false): () => Promise<object> {
+    const [at, wish, sequence] = [this.#holdingEdge(), this.#asked, String(this.#sequence)];
+    const name = { id: this.#id, tenant: wish.tenant };
+    const mayBeOurs = async (): Promise<boolean> => {
+      try {
+        const { reservation } = await this.#client.call<{ reservation: Reservation }>("Get", name, this.#timeout);
+        return reservation.owner === (wish.owner ?? "") && covers(reservation, wish);
+      } catch (error) {
+        if (error instanceof CallError && (error.code === "not_found" || error.reason === "OVERDUE")) return true;
+        throw error;
+      }
+    };
+    return async () => {
+      if (at === undefined && !overdue && !(await mayBeOurs())) return {};
+      return (await this.#client[callAt]<object>(at, "Release", { ...name, sequence }, this.#timeout)).answer;
+    };
   }
 
   async #release(): Promise<void> {
     for (const end = now() + this.#patience; this.#ours && now() < end; await delay(this.#timeout / 8)) {
       try {
-        await this.#client.call("Release", this.#releaseRequest(), this.#timeout);
+        await this.#releaser()();
         return;
       } catch (error) {
         if (!(error instanceof CallError && error.transient)) return;

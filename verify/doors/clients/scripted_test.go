@@ -251,3 +251,45 @@ os.uptime = () => read() + 7200 * (performance.now() > 3000); module.syncBuiltin
 		b.expect("news@8000", "stopped TIMED_OUT")
 	}
 }
+
+func TestAnAnswerThatTricklesCostsOnlyOneTimeOut(t *testing.T) {
+	t.Parallel()
+	inEachLanguage(t, func(t *testing.T, l language) {
+		if l.name == "go" {
+			t.Skip("gRPC keeps the deadline")
+		}
+		var calls atomic.Int32
+		edge := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			for first := calls.Add(1) == 1; first && r.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+				_, _ = io.WriteString(w, " ") // The box shows what came.
+				w.(http.Flusher).Flush()
+			}
+			_, _ = io.WriteString(w, shows("admitted", 8000, 0, "3600s"))
+		}))
+		b := startBox(t, l, settings{Addresses: []string{edge}, ID: "box", TTLMs: 6000})
+		b.tune("news", 8000)
+		b.expect("trying", "news@8000")
+	})
+}
+
+// The Go client has such a test of its own.
+func TestNoErrorShowsAToken(t *testing.T) {
+	t.Parallel()
+	edge := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") == "Bearer s3cret" {
+			_, _ = io.WriteString(w, `{"reservation":{"id":"served"}}`) // The box shows whether it came.
+		}
+	}))
+	for _, l := range languages[1:] {
+		for credential, want := range map[string]string{
+			`{"token":"\ufeffs3cret\r\n"}`: "served", `{"token":"s3cret\nmore"}`: "not one word", `{"token":"s3cret€"}`: "not one word", `s3cret`: "JSON",
+		} {
+			command := append(slices.Clone(l.command(t)), fmt.Sprintf(`{"addresses":[%q],"credential":%q,"subscriber":"","id":"box","ttlMs":1000}`, edge, rig.WriteFile(t, "client.json", credential)))
+			box := exec.Command(command[0], command[1:]...)
+			box.Stdin = strings.NewReader(`{"do":"get","request":{"id":"a"}}` + "\n")
+			if said, _ := box.CombinedOutput(); strings.Contains(string(said), "s3cret") || !strings.Contains(string(said), want) {
+				t.Errorf("%s, with %s: %s", l.name, credential, said)
+			}
+		}
+	}
+}

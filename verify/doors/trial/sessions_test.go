@@ -115,3 +115,24 @@ func TestSessionsGoOnAtAnEdgeThatHasLostItsDisk(t *testing.T) {
 		t.Error("a session that does not fit has no advice")
 	}
 }
+
+func TestALostSessionThatWasNeverBookedLeavesItsSuccessorAlone(t *testing.T) {
+	n := start(t, onTrial)
+	n.fill(9000)
+	released, modified := n.session("released", 3000), n.session("modified", 3000)
+	n.Do(workload.Kill, "e1")
+	_, _ = n.loses(released), n.loses(modified)
+	n.Do(workload.Restart, "e1")
+	rig.Eventually(t, func() error { return n.edge.Release(t.Context(), "filler") })
+	for _, id := range []string{"released", "modified"} {
+		rig.Eventually(t, func() error {
+			_, err := n.edge.Reserve(t.Context(), request(id, 3000, time.Minute))
+			return err
+		})
+	}
+	rig.Check(t, released.Release(t.Context()))
+	if r, err := modified.Modify(t.Context(), &v1.ModifyRequest{Kbps: new(uint32(64))}); err == nil {
+		t.Errorf("a session that has ended changed %v", r)
+	}
+	n.holds(3000, 3000)
+}

@@ -1,0 +1,87 @@
+package clients
+
+import (
+	"cmp"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/client"
+	"headroom/internal/lab/workload"
+	"headroom/verify/doors/rig"
+)
+
+func TestAnUnansweredSessionReleasesNothingOfAnothers(t *testing.T) {
+	inEachScene(t, "trust_disk: true"+network, func(s *scene) {
+		ensure := func(id, owner, group string) error {
+			_, err := s.north.Ensure(s.t.Context(), &v1.EnsureRequest{Id: id, Sequence: 7, Owner: owner, Path: "iptv", Group: group, Kbps: 8000, Ttl: durationpb.New(time.Minute)})
+			return err
+		}
+		_, err := s.north.Reserve(s.t.Context(), &v1.ReserveRequest{Id: "by-reserve", Path: "iptv", Group: "news", Kbps: 8000, Ttl: durationpb.New(time.Minute)})
+		rig.Check(s.t, cmp.Or(err, ensure("other-owner", "ann", "news"), ensure("other-terms", "", "film")))
+		s.Do(workload.Kill, "north")
+		held := map[string]string{"by-reserve": "news@8000", "other-owner": "news@8000", "other-terms": "film@8000"}
+		for s.settings.ID = range held {
+			s.box().tune("news", 8000)
+		}
+		for _, b := range s.boxes {
+			b.expect("trying", silence)
+		}
+		s.Do(workload.Restart, "north")
+		rig.Eventually(s.t, func() error { return ensure("back", "", "news") })
+		for _, b := range s.boxes {
+			b.call("off", "{}")
+			s.settings.ID = b.id
+			s.holds(held[b.id])
+		}
+	})
+}
+
+func TestAnUnansweredSessionReleasesItsOwn(t *testing.T) {
+	inEachScene(t, network, func(s *scene) {
+		w := s.layWire()
+		w.deaf.Store(true)
+		b := s.box()
+		b.tune("news", 8000)
+		b.expect("trying", silence)
+		s.holds("news@8000")
+		w.deaf.Store(false)
+		b.call("off", "{}")
+		s.holds("nothing")
+	})
+}
+
+// The link has no room for a second booking of the film.
+func TestASessionOutlastsAMoveOfItsSubscriber(t *testing.T) {
+	inEachScene(t, network, func(s *scene) {
+		gateway := s.StartGateway().URL
+		s.settings.Subscriber, s.settings.ID = "10.1.0.7", "direct"
+		direct := s.watching()
+		s.settings.Addresses, s.settings.ID = []string{gateway}, "leaver"
+		leaver := s.watching()
+		s.settings.ID = "box"
+		b := startBox(s.t, s.language, s.settings) // It ends at another edge than the judge hears.
+		b.tune("film", 60_000)
+		b.expect("trying", "film@60000")
+
+		s.apply(strings.Replace(network, "subscribers: [10.1.0.0/16], ", "", 1), "{id: south,", "{id: south, subscribers: [10.1.0.0/16],")
+		b.expectNothing(ttl + ttl/2)
+		s.holds("film@60000")
+		for _, other := range []*box{direct, leaver} {
+			other.expectNothing(0)
+			other.call("off", "{}")
+			s.settings.ID = other.id
+			s.holds("nothing")
+		}
+
+		s.settings.ID = "box"
+		b.tune("epic", 60_000)
+		b.expect("trying", "epic@60000")
+		s.holds("nothing")
+		_, err := rig.Connect(s.t, gateway, client.Options{Edge: "south"}).Get(s.t.Context(), "box")
+		rig.Check(s.t, err)
+	})
+}
