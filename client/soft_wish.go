@@ -29,6 +29,7 @@ type softWish struct {
 	until  time.Time // It is given up then.
 	booked time.Time // The booking ends then,
 	expiry time.Time // and the edge states this by its own clock.
+	moved  bool      // It has freed room at another edge, which takes a moment to reach this one.
 }
 
 const (
@@ -82,7 +83,7 @@ func (s *SoftSession) keep(terms *v1.EnsureRequest) (err error) {
 		if overdue && reason.Of(err) == reason.Overdue { // The Release was below the edge's sequence, which this error does not show.
 			s.sequence += softAge
 		}
-		if isOver(err) || err != nil && s.status.Playing == nil && !mayPass(err) {
+		if isOver(err) || err != nil && s.status.Playing == nil && !mayPass(err) && (!w.moved || answer.GetRejected() == nil) {
 			return err
 		}
 		s.sleep(w, s.pause(w, err), nil)
@@ -213,7 +214,7 @@ func (s *SoftSession) ensure(w *softWish, sequence uint64) (answer *v1.EnsureRes
 		return answer, nil
 	}
 	_ = s.clear(w, false) // The subscriber has moved, and what it has left behind may have been in the way. If this fails, that expires.
-	s.heldUntil = time.Time{}
+	s.heldUntil, w.moved = time.Time{}, true
 	return s.ensure(w, s.sequence)
 }
 

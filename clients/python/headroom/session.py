@@ -97,6 +97,7 @@ class Session:
         self._unwished = False  # The last answer showed the id as live with other terms, which the call has renewed.
         self._booked, self._expiry = -math.inf, math.inf  # The booking's end by the stopwatch, and as the edge states it.
         self._until = -math.inf  # The wish is given up then.
+        self._moved = False  # It has freed room at another edge, which takes a moment to reach this one.
         self._thread = threading.Thread(target=self._run, name=f"headroom {id}", daemon=True)
         self._thread.start()
 
@@ -154,6 +155,7 @@ class Session:
         """Asks for a wish, and renews it. It returns why that has ended, or None if the caller has ended it."""
         self._raise_sequence()
         self._booked, self._expiry, self._until = -math.inf, math.inf, now() + self._patience
+        self._moved = False
         error: Failure | None = None
         looked = False
         while now() < self._until and not self._interrupted():
@@ -179,7 +181,8 @@ class Session:
                     self._held_until = -math.inf
                 if overdue and error.reason == "OVERDUE":  # The Release was below the edge's sequence, which this error does not show.
                     self._sequence += _AGE
-                if error.reason in _OVER or (self._status.playing is None and not error.transient):
+                passing = error.transient or (self._moved and isinstance(error, RejectedError))
+                if error.reason in _OVER or (self._status.playing is None and not passing):
                     return error
             self._sleep(min(now() + self._pause(error), self._until))
         if now() < self._until:
@@ -266,7 +269,7 @@ class Session:
             self._edge = edge
             return answer
         self._clear()  # The subscriber has moved, and what it has left behind may have been in the way.
-        self._held_until = -math.inf
+        self._held_until, self._moved = -math.inf, True
         return self._ensure(wish, self._sequence)
 
     def _look(self, wish: Terms) -> Json | CallError | None:

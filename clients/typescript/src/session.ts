@@ -98,6 +98,7 @@ export class Session {
   #booked = -Infinity; // The booking's end by the stopwatch,
   #expiry = Infinity; // and as the edge states it.
   #until = -Infinity; // The wish is given up then.
+  #moved = false; // It has freed room at another edge, which takes a moment to reach this one.
 
   constructor(client: Client, id: string, onChange: (status: Status) => void, { ttlMs = 90_000, patienceMs = 5000 }: SessionOptions = {}) {
     if (!(ttlMs > 0)) throw new RangeError("the ttl must be above zero");
@@ -149,6 +150,7 @@ export class Session {
   async #keep(wish: Terms): Promise<Failure | undefined> {
     this.#unbook();
     this.#until = now() + this.#patience;
+    this.#moved = false;
     let error: Failure | undefined;
     let looked = false;
     while (now() < this.#until && !this.#interrupted()) {
@@ -177,7 +179,8 @@ export class Session {
         this.#ours = !NOT_OURS.includes(error.reason);
         if (OVER.includes(error.reason)) this.#heldUntil = -Infinity;
         if (overdue && error.reason === "OVERDUE") this.#sequence += AGE; // The Release was below the edge's, which this error does not show.
-        if (OVER.includes(error.reason) || (!this.#status.playing && !error.transient)) return error;
+        const passing = error.transient || (this.#moved && error instanceof RejectedError);
+        if (OVER.includes(error.reason) || (!this.#status.playing && !passing)) return error;
       }
       await this.#sleep(Math.min(now() + this.#pause(error), this.#until));
     }
@@ -273,6 +276,7 @@ export class Session {
     }
     await this.#clear(); // The subscriber has moved, and what it has left behind may have been in the way.
     this.#heldUntil = -Infinity;
+    this.#moved = true;
     return this.#ensure(wish, this.#sequence);
   }
 
