@@ -144,7 +144,8 @@ func (l *Line) watch(h *half) {
 		if viaGateway := header.Get(api.EdgeHeader) != nil; viaGateway {
 			return // It follows the leader itself, and callers are not to go round it. The half counts as watched for good.
 		}
-		l.hear(h, answer)
+		l.letFirstSpeak(h, answer)
+		l.hear(h, answer, err)
 		alone = err == nil && answer.Partner == nil
 		switch code := status.Code(err); {
 		case code == codes.Unavailable && known != nil:
@@ -179,20 +180,30 @@ func (h *half) claimed() uint64 {
 	return 0
 }
 
-// hear takes a half's answer, which is nil if it gave none.
-func (l *Line) hear(from *half, answer *v1.GetLeadResponse) {
+// hear takes a half's answer, or why it gave none.
+func (l *Line) hear(from *half, answer *v1.GetLeadResponse, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if stranger := from.node.cluster != "" && from.node.cluster != answer.GetCluster(); answer == nil || stranger || from.open.Err() != nil || len(l.halves) == 0 {
+	if from.open.Err() != nil || len(l.halves) == 0 {
 		from.claim.Store(nil)
 		return
 	}
-	from.id, from.handedOver = answer.GetNode().GetId(), answer.HandedOver
+	defer l.choose()
+	if !cutShort(err) {
+		from.wrongEdge = api.IsWrongEdge(err)
+	}
+	if otherCluster := from.node.cluster != "" && from.node.cluster != answer.GetCluster(); answer == nil || otherCluster {
+		from.claim.Store(nil)
+		return
+	}
+	from.id, from.url, from.handedOver = answer.GetNode().GetId(), canonical(answer.GetNode().GetUrl()), answer.HandedOver
 	from.claim.Store(&answer.Lead)
-	if l.learns {
+	if !l.learns {
+		return
+	}
+	if l.identify(from, answer); !l.isStranger(from) {
 		_ = l.setHalves(l.halvesAfter(from, answer)) // It fails for an address that may not be sent the token, which is then not used.
 	}
-	l.choose()
 }
 
 // halvesAfter adds the partner that an answer names, and drops what the leader no longer names. The addresses that
@@ -204,7 +215,7 @@ func (l *Line) halvesAfter(from *half, answer *v1.GetLeadResponse) []*Node {
 	})
 	partner := &Node{ID: answer.Partner.GetId(), URL: canonical(answer.Partner.GetUrl()), cluster: answer.Cluster}
 	isKept := func(h *half) bool {
-		return slices.Contains(nodes, h.node) && (h.id == partner.ID || h.node.URL == partner.URL)
+		return slices.Contains(nodes, h.node) && (h.id == partner.ID && h.url == partner.URL || h.node.URL == partner.URL)
 	}
 	switch {
 	case partner.URL == "", partner.cluster == "":

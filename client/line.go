@@ -38,8 +38,10 @@ type Line struct {
 	paired  atomic.Bool
 	use     use
 
-	mu     sync.Mutex
-	halves []*half // Empty once it is closed.
+	mu      sync.Mutex
+	halves  []*half   // Empty once it is closed.
+	edge    edgeNames // A line that learns its halves is for this edge,
+	settled bool      // and that is no guess.
 }
 
 // half is an edge's own node or its standby.
@@ -51,7 +53,9 @@ type half struct {
 	claim atomic.Pointer[uint64] // This is its last word on its lead, or nil if it does not answer.
 
 	// The line's lock guards these.
-	id         string // It has given this as its own.
+	id, url    string    // It has given these as its own,
+	edge       edgeNames // and this as its edge.
+	wrongEdge  bool      // It says that the client's options name another.
 	watched    bool
 	handedOver bool // It says that the last leader stopped cleanly.
 	// These are readings of use.last: when its connection last ended, and when the line ceased to open another.
@@ -123,7 +127,7 @@ func (l *Line) setHalves(nodes []*Node) error {
 			dropAllBut(l.halves, next)
 			return err
 		}
-		h := &half{node: n, conn: conn, id: n.ID}
+		h := &half{node: n, conn: conn, id: n.ID, url: n.URL}
 		h.open, h.drop = context.WithCancel(context.Background())
 		next = append(next, h)
 	}
@@ -152,7 +156,7 @@ func (l *Line) choose() {
 		best = old.half
 	}
 	for _, h := range l.halves {
-		if h.claimed() > best.claimed() {
+		if !l.isStranger(h) && (l.isStranger(best) || h.claimed() > best.claimed()) {
 			best = h
 		}
 	}

@@ -177,6 +177,8 @@ class Client:
         }
         self._headers = {name: value for name, value in headers.items() if value}
         self._timeout, self._leader = timeout, 0
+        # One of two addresses may pass to another edge. So unless the caller names the edge, the first leader to answer does.
+        self._edge = "" if edge or subscriber or len(self._addresses) == 1 else None
 
     @classmethod
     def from_credential(cls, addresses: str | Sequence[str], file: str | os.PathLike[str], **options: Any) -> Self:
@@ -205,13 +207,36 @@ class Client:
         at, untried = self._leader, len(self._addresses)
         while True:
             try:
-                return self._addresses[at].post(path, body, headers, timeout or self._timeout)
+                return self._post(self._addresses[at], path, body, headers, timeout or self._timeout)
             except CallError as error:
                 if error.transient:
                     self._leader = at = (at + 1) % len(self._addresses)
                 untried -= 1
                 if not untried or not (isinstance(error, _UnsentError) or error.reason == "NOT_LEADER"):
                     raise
+
+    def _post(self, address: _Address, path: str, body: bytes, headers: Mapping[str, str], timeout: float) -> tuple[Json, str]:
+        if self._edge is None:
+            self._learn_edge(address, timeout)
+        if not self._edge:
+            return address.post(path, body, headers, timeout)
+        try:
+            return address.post(path, body, {**headers, _EDGE: self._edge}, timeout)
+        except CallError as error:
+            if error.reason == "WRONG_EDGE":
+                raise _UnsentError("unavailable", "UNAVAILABLE", f"an address has passed to another edge: {error}") from error
+            raise
+
+    def _learn_edge(self, address: _Address, timeout: float) -> None:
+        try:
+            answer, _ = address.post("/headroom.v1.DirectoryService/GetLead", b"{}", self._headers, timeout)
+        except CallError as error:
+            if error.transient:
+                raise _UnsentError(error.code, error.reason, str(error).removeprefix(f"{error.reason}: ")) from error
+            return  # The call itself will show whether that matters.
+        if int(answer.get("lead") or 0):
+            pair = [half for half in (answer["node"], answer.get("partner")) if half]
+            self._edge = next((half["id"] for half in pair if half.get("standby") or len(pair) == 1), "")
 
     def ensure(self, request: EnsureRequest) -> EnsureResponse:
         return cast(EnsureResponse, self.call("Ensure", request))

@@ -82,6 +82,12 @@ export interface Reply<Answer> {
   edge: string;
 }
 
+interface Lead {
+  lead?: string;
+  node?: { id: string; standby?: object };
+  partner?: Lead["node"];
+}
+
 /** This names a method of Client that is only for sessions. */
 export const callAt = Symbol("callAt");
 
@@ -152,6 +158,7 @@ export class Client {
   readonly #headers: Record<string, string> = { "Content-Type": "application/json" };
   readonly #timeoutMs: number;
   #leader = 0;
+  #edge?: string; // One of two addresses may pass to another edge. So unless the caller names the edge, the first leader to answer does.
 
   constructor(addresses: string | string[], options: ClientOptions = {}) {
     this.#addresses = [addresses].flat().map((address) => new Address(address, options));
@@ -161,6 +168,7 @@ export class Client {
     if (options.edge) this.#headers[EDGE] = options.edge;
     if (options.subscriber) this.#headers[SUBSCRIBER] = options.subscriber;
     this.#timeoutMs = options.timeoutMs ?? 12_000;
+    if (options.edge || options.subscriber || this.#addresses.length === 1) this.#edge = "";
   }
 
   /** Takes the token and the CA from a file such as the cluster's client.json. */
@@ -192,12 +200,33 @@ export class Client {
     const body = JSON.stringify(request);
     for (let at = this.#leader, untried = this.#addresses.length; ; ) {
       try {
-        return (await this.#addresses[at]?.post(path, body, headers, timeoutMs)) as Reply<Answer>;
+        return (await this.#post(this.#addresses[at] as Address, path, body, headers, timeoutMs)) as Reply<Answer>;
       } catch (error) {
         if (!(error instanceof CallError) || !error.transient) throw error;
         this.#leader = at = (at + 1) % this.#addresses.length;
         if (--untried === 0 || !(error instanceof UnsentError || error.reason === "NOT_LEADER")) throw error;
       }
+    }
+  }
+
+  async #post(address: Address, path: string, body: string, headers: Record<string, string>, timeoutMs: number): Promise<Reply<object>> {
+    if (this.#edge === undefined) await this.#learnEdge(address, timeoutMs);
+    if (!this.#edge) return address.post(path, body, headers, timeoutMs);
+    try {
+      return await address.post(path, body, { ...headers, [EDGE]: this.#edge }, timeoutMs);
+    } catch (error) {
+      if (!(error instanceof CallError && error.reason === "WRONG_EDGE")) throw error;
+      throw new UnsentError("unavailable", "UNAVAILABLE", `an address has passed to another edge: ${error.message}`);
+    }
+  }
+
+  async #learnEdge(address: Address, timeoutMs: number): Promise<void> {
+    try {
+      const { lead, node, partner } = (await address.post("/headroom.v1.DirectoryService/GetLead", "{}", this.#headers, timeoutMs)).answer as Lead;
+      if (Number(lead)) this.#edge = [node, partner].find((half) => half?.standby || !partner)?.id ?? "";
+    } catch (error) {
+      if (error instanceof CallError && error.transient) throw new UnsentError(error.code, error.reason, error.message.replace(`${error.reason}: `, ""));
+      // The call itself will show whether any other failure matters.
     }
   }
 

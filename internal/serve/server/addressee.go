@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"strings"
@@ -20,18 +21,26 @@ type addressee struct {
 }
 
 func (a *addressee) check(header func(name string) string) error {
-	edge, subscriber := strings.TrimSpace(header(api.EdgeHeader)), header(api.SubscriberHeader)
-	p := a.backend.Plan()
+	return cmp.Or(a.checkEdge(header), a.checkSubscriber(header))
+}
+
+func (a *addressee) checkEdge(header func(name string) string) error {
+	edge, p := strings.TrimSpace(header(api.EdgeHeader)), a.backend.Plan()
 	self := p.Nodes[a.backend.Self()].Name
 	if edge != "" && edge != self && edge != p.Nodes[p.EdgeOf(a.backend.Self())].Name {
 		return api.WrongEdge("the call is for %.64q, and this is %s", edge, self)
 	}
+	return nil
+}
+
+func (a *addressee) checkSubscriber(header func(name string) string) error {
+	subscriber, p := header(api.SubscriberHeader), a.backend.Plan()
 	if subscriber == "" {
 		return nil
 	}
 	address, err := api.ParseSubscriber(subscriber)
 	if err == nil && !a.subscribersUnder(p).has(address) {
-		return api.WrongEdge("%s does not serve the subscriber %s", self, address)
+		return api.WrongEdge("%s does not serve the subscriber %s", p.Nodes[a.backend.Self()].Name, address)
 	}
 	return err
 }

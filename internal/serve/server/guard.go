@@ -170,9 +170,9 @@ func (g *guard) operatorToken(token string) plan.Token {
 func (g *guard) admit(ctx context.Context, path string, header func(name string) string) (context.Context, error) {
 	who, err := g.check(ctx, path, header("Authorization"))
 	if err != nil {
-		return nil, err
+		return nil, g.half.yield(path, err)
 	}
-	return who.calls(ctx), cmp.Or(g.addressee.check(header), g.half.check(path))
+	return who.calls(ctx), cmp.Or(g.addressee.checkEdge(header), g.half.yield(path, g.addressee.checkSubscriber(header)), g.half.check(path))
 }
 
 func (g *guard) admitGRPC(ctx context.Context, path string, header func(name string) string) (context.Context, error) {

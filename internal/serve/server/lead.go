@@ -96,6 +96,15 @@ func (h *half) check(path string) error {
 	return nil
 }
 
+// yield puts ErrNotLeader in the place of a refusal that rests on the plan. A half that stands by may be cut off, with
+// an old plan, so only the leader refuses a caller's token or subscriber.
+func (h *half) yield(path string, refusal error) error {
+	if refusal != nil && (isForCallers(path) || path == v1.RejectionService_ListRefused_FullMethodName) && h.standsBy() {
+		return api.ErrNotLeader
+	}
+	return refusal
+}
+
 // missedLeader reports whether no operation of a batch has reached a leader. It is then refused as a whole, which a proxy can see.
 func missedLeader(m *v1.BatchResponse) bool {
 	return len(m.Results) > 0 && !slices.ContainsFunc(m.Results, func(r *v1.Result) bool { return r.GetError().GetReason() != reason.NotLeader.String() })
@@ -131,6 +140,11 @@ func (h *half) getLead(ctx context.Context, m *v1.GetLeadRequest) (*v1.GetLeadRe
 	answer := &v1.GetLeadResponse{Lead: uint64(claim.Run), HandedOver: claim.HandedOver, Cluster: p.Cluster, Node: directory.Address(p, self)}
 	if other, paired := p.Partner(self); paired {
 		answer.Partner = directory.Address(p, other)
+		if p.EdgeOf(self) == self {
+			answer.Node.Standby = directory.Address(p, other)
+		} else {
+			answer.Partner.Standby = directory.Address(p, self)
+		}
 	}
 	return answer, nil
 }

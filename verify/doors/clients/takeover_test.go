@@ -30,3 +30,15 @@ func TestASessionFollowsATakeover(t *testing.T) {
 		})
 	}
 }
+
+func TestAClientBooksNothingAtAnAddressThatIsAnotherEdgesNow(t *testing.T) {
+	inEachScene(t, network, func(s *scene) {
+		s.settings.Addresses = append(s.settings.Addresses, s.API("south"))
+		b := s.watching()
+		b.expectNothing(time.Second)
+		s.Do(workload.Kill, "north")
+		b.tune("sport", 8000)
+		b.expect("trying", "trying UNAVAILABLE|trying TIMED_OUT", silence)
+		s.Do(workload.Restart, "north")
+	})
+}
