@@ -119,10 +119,12 @@ func (c *Client) WatchEvents(ctx context.Context, after string) iter.Seq2[*v1.Li
 		defer cancel()
 		defer context.AfterFunc(c.open, cancel)()
 
+		var own ownLine
+		defer own.close()
 		request := &v1.ListEventsRequest{After: after, PageSize: pageSize}
 		for pause := firstPause; ; pause = min(2*pause, lastPause) {
 			after, token := request.After, c.latestToken()
-			stopped, err := c.watch(ctx, request, yield)
+			stopped, err := c.watch(ctx, &own, request, yield)
 			if request.After != after {
 				pause = firstPause
 			}
@@ -148,16 +150,29 @@ func (c *Client) latestToken() string {
 	return c.options.LatestToken()
 }
 
+// ownLine is a watch's connection. One that learns the halves of a pair outlasts its streams, since nothing else may know them.
+type ownLine struct{ *Line }
+
+func (o *ownLine) close() {
+	if o.Line != nil {
+		_ = o.Close()
+		o.Line = nil
+	}
+}
+
 // watch reads one stream, and moves the request's cursor along. It reports whether yield stopped it.
-func (c *Client) watch(ctx context.Context, request *v1.ListEventsRequest, yield func(*v1.ListEventsResponse, error) bool) (stopped bool, _ error) {
+func (c *Client) watch(ctx context.Context, own *ownLine, request *v1.ListEventsRequest, yield func(*v1.ListEventsResponse, error) bool) (stopped bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	conn, err := c.connect(ctx)
-	if err != nil {
-		return false, err
+	if own.Line == nil {
+		if own.Line, err = c.connect(ctx); err != nil {
+			return false, err
+		}
 	}
-	defer func() { _ = conn.Close() }()
-	stream, err := v1.NewAdmissionServiceClient(conn).WatchEvents(ctx, request)
+	if !own.learns {
+		defer own.close()
+	}
+	stream, err := v1.NewAdmissionServiceClient(own.Line).WatchEvents(ctx, request)
 	for err == nil {
 		var page *v1.ListEventsResponse
 		if page, err = stream.Recv(); err == nil {

@@ -55,7 +55,8 @@ type SoftSession struct {
 	asked     *v1.EnsureRequest // for this wish.
 	heldUntil time.Time         // An answer has shown that it is, for so long
 	edge      string            // and at this edge, if a gateway says which.
-	unwished  bool              // The last answer showed it as live with other terms, which the call has renewed.
+	former    *v1.EnsureRequest // This wish had another holder. A late call or a lost disk may bring it back.
+	unwished  bool              // The last answer showed the id as live with other terms, which the call has renewed.
 }
 
 // NewSoftSession begins a session that wishes nothing yet. It calls onChange from its own goroutine, before
@@ -153,13 +154,17 @@ func sameHolder(a, b *v1.EnsureRequest) bool {
 	return a.Class == b.Class && a.Owner == b.Owner && a.Tenant == b.Tenant
 }
 
-// mayBeFor reports whether an unanswered request for a wish may have made a reservation, which may be nil.
+// mayBeFor reports whether an unanswered request for a wish may have made a reservation. Either may be nil.
 func mayBeFor(held *v1.Reservation, wish *v1.EnsureRequest) bool {
-	return held != nil && held.Owner == wish.Owner && covers(held, wish)
+	return held != nil && wish != nil && held.Owner == wish.Owner && covers(held, wish)
 }
 
-// covers reports whether a reservation is one of a wish's options.
+// covers reports whether a reservation is one of a wish's options, or has a higher rate than one.
 func covers(held *v1.Reservation, wish *v1.EnsureRequest) bool {
+	return matches(held, wish, func(kbps uint32) bool { return held.Kbps >= kbps })
+}
+
+func matches(held *v1.Reservation, wish *v1.EnsureRequest, rate func(kbps uint32) bool) bool {
 	options := wish.Options
 	if len(options) == 0 {
 		options = []*v1.Option{{}}
@@ -171,6 +176,6 @@ func covers(held *v1.Reservation, wish *v1.EnsureRequest) bool {
 		}
 		sameLinks := slices.Equal(slices.Sorted(slices.Values(links)), slices.Sorted(slices.Values(held.Links)))
 		return (path != "" && held.Path == path || path == "" && sameLinks) &&
-			held.Group == cmp.Or(o.GetGroup(), wish.Group) && held.Kbps >= cmp.Or(o.GetKbps(), wish.Kbps)
+			held.Group == cmp.Or(o.GetGroup(), wish.Group) && rate(cmp.Or(o.GetKbps(), wish.Kbps))
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -26,15 +27,17 @@ import (
 // softWish has the times of a wish, by the stopwatch. Each is zero for none.
 type softWish struct {
 	terms  *v1.EnsureRequest
-	until  time.Time // It is given up then.
-	booked time.Time // The booking ends then,
-	expiry time.Time // and the edge states this by its own clock.
-	moved  bool      // It has freed room at another edge, which takes a moment to reach this one.
+	until  time.Time       // It is given up then.
+	booked time.Time       // The booking ends then,
+	expiry time.Time       // and the edge states this by its own clock.
+	moved  bool            // It has freed room at another edge, which takes a moment to reach this one.
+	first  *v1.Reservation // This was the first answer to it that showed the present links.
 }
 
 const (
-	softLeap = 1 << 32 // Calls that a box made before its restart may yet arrive, with sequences up to this far above the edge's.
-	softAge  = 1 << 42 // No clock is so many milliseconds behind.
+	softLeap  = 1 << 32 // Calls that a box made before its restart may yet arrive, with sequences up to this far above the edge's.
+	softAge   = 1 << 42 // No clock is so many milliseconds behind.
+	softLooks = 3       // Late calls of its own may get in the way of a wish so often.
 )
 
 var errSoftTimeout = reason.TimedOut.New("the edge did not answer in time")
@@ -46,10 +49,13 @@ func (s *SoftSession) timeout() time.Duration { return min(2*time.Second, s.opti
 func (s *SoftSession) keep(terms *v1.EnsureRequest) (err error) {
 	s.raiseSequence()
 	w := &softWish{terms: terms, until: stopwatch.Now().Add(s.options.Patience)}
-	for looked := false; s.lasts(w); {
+	if s.ours && !sameHolder(s.asked, terms) {
+		s.former = s.asked
+	}
+	for looks := 0; s.lasts(w); {
 		sent, overdue := stopwatch.Now(), reason.Of(err) == reason.Overdue && s.status.Playing == nil
 		// Its old reservation is in the way after a blackout, or if that has another holder. Nothing flows on it.
-		clears := s.ours && (overdue || !sameHolder(s.asked, terms))
+		clears := s.ours && (overdue || s.holds() && !sameHolder(s.asked, terms))
 		var answer *v1.EnsureResponse
 		var failure error
 		if clears {
@@ -57,9 +63,9 @@ func (s *SoftSession) keep(terms *v1.EnsureRequest) (err error) {
 		} else {
 			answer, failure = s.ensure(w, s.sequence)
 		}
-		if reason.Of(failure) == reason.IDInUse && s.played == nil && !looked {
-			failure = s.look(w)
-			if looked = failure == nil; looked {
+		if reason.Of(failure) == reason.IDInUse && (s.played == nil || s.former != nil) && looks < softLooks {
+			if failure = s.look(w, failure); failure == nil {
+				looks++
 				continue
 			}
 		}
@@ -70,7 +76,7 @@ func (s *SoftSession) keep(terms *v1.EnsureRequest) (err error) {
 			s.ours, s.heldUntil = false, time.Time{}
 			continue
 		}
-		if answer.GetOutdated() && s.played == nil { // This box has restarted, with a clock that is behind.
+		if answer.GetOutdated() && s.played == nil && answer.GetSequence() <= math.MaxUint64-softLeap { // This box has restarted, with a clock that is behind.
 			s.sequence = answer.GetSequence() + softLeap
 			continue
 		}
@@ -121,7 +127,11 @@ func (s *SoftSession) weigh(w *softWish, answer *v1.EnsureResponse, sent time.Ti
 	if held != nil || !answer.GetRejected().GetEarlierMayBeLive() {
 		s.heldUntil = endOf(answer, sent)
 	}
-	if s.unwished = held != nil && !covers(held, w.terms); held != nil && !s.unwished {
+	named := w.asFirstNamed(held)
+	if s.unwished = held != nil && !covers(named, w.terms); held != nil && !s.unwished {
+		if answer.GetRejected() != nil && !matches(named, w.terms, func(kbps uint32) bool { return held.Kbps == kbps }) {
+			s.raiseSequence() // A lower rate has been rejected, and a repeat is not weighed again.
+		}
 		w.book(held, s.heldUntil.Add(-s.timeout()/4))
 	} else if held != nil || !w.booked.After(now) || answer.GetRejected() != nil && !answer.GetRejected().GetEarlierMayBeLive() {
 		held, w.booked, w.expiry = nil, time.Time{}, time.Time{}
@@ -147,6 +157,19 @@ func (s *SoftSession) weigh(w *softWish, answer *v1.EnsureResponse, sent time.Ti
 	return cmp.Or(err, ErrNotHeld)
 }
 
+// asFirstNamed undoes any renaming of links while the wish plays, by their key.
+func (w *softWish) asFirstNamed(held *v1.Reservation) *v1.Reservation {
+	if held.GetLinksKey() == "" {
+		return held
+	}
+	if held.GetLinksKey() != w.first.GetLinksKey() {
+		w.first = held
+	}
+	named := proto.CloneOf(held)
+	named.Links = w.first.Links
+	return named
+}
+
 // Two clocks may run apart by one part in so many.
 const softDriftPart = 1000
 
@@ -169,16 +192,20 @@ func (s *SoftSession) raiseSequence() {
 	s.sequence = max(s.sequence+1, uint64(max(0, time.Now().UnixMilli())))
 }
 
-// look finds out whether the id has another class from before a restart. An Ensure that is outdated has the edge show that.
-func (s *SoftSession) look(w *softWish) error {
+// look finds out whether the id is this box's own, with another holder. An Ensure that is outdated has the edge show that.
+func (s *SoftSession) look(w *softWish, inUse error) error {
 	sent := stopwatch.Now()
 	answer, err := s.ensure(w, 1)
-	if old := answer.GetStanding(); old != nil && old.Owner == w.terms.Owner {
-		s.asked = &v1.EnsureRequest{Class: old.Class, Owner: old.Owner, Tenant: w.terms.Tenant}
-		s.heldUntil = endOf(answer, sent)
-		s.raiseSequence()
+	old := answer.GetStanding()
+	if old == nil {
+		return err
 	}
-	return err
+	if old.Owner != w.terms.Owner && !mayBeFor(old, s.former) {
+		return inUse
+	}
+	s.asked, s.heldUntil = &v1.EnsureRequest{Class: old.Class, Owner: old.Owner, Tenant: w.terms.Tenant}, endOf(answer, sent)
+	s.raiseSequence()
+	return nil
 }
 
 // dropUnwished releases a reservation on which nothing flows, since each wish that fails would renew it.

@@ -4,6 +4,7 @@ import copy
 import datetime
 import logging
 import math
+import operator
 import os
 import random
 import threading
@@ -21,6 +22,7 @@ _WAKE_CHECK = 0.1  # No wait is longer, since a wait does not count a suspension
 _DRIFT = 1.001  # Two clocks may run apart by this much.
 _LEAP = 2**32  # Calls that a box made before its restart may yet arrive, with sequences up to this far above the edge's.
 _AGE = 2**42  # No clock is so many milliseconds behind.
+_LOOKS = 3  # Late calls of its own may get in the way of a wish so often.
 _NOT_OURS = ("ID_IN_USE", "OUTDATED")
 _OVER = (*_NOT_OURS, "ID_ENDED", "MAYBE_LOST")
 
@@ -54,13 +56,13 @@ class Status:
     trying: bool = False  # The session is asking for a wish, and another status will follow.
 
 
-def _covers(held: Reservation, wish: Terms) -> bool:
+def _covers(held: Reservation, wish: Terms, rate: Callable[[int, int], bool] = operator.ge) -> bool:
     def fits(option: Option) -> bool:
         route = option if option.get("path") or option.get("links") else wish
         return (
             (held["path"] == route["path"] if route.get("path") else sorted(held["links"]) == sorted(route.get("links", ())))
             and held["group"] == (option.get("group") or wish.get("group") or "")
-            and held["kbps"] >= int(option.get("kbps") or wish.get("kbps", 0))
+            and rate(held["kbps"], int(option.get("kbps") or wish.get("kbps", 0)))
         )
 
     return any(map(fits, wish.get("options") or [Option()]))
@@ -68,6 +70,10 @@ def _covers(held: Reservation, wish: Terms) -> bool:
 
 def _holder(wish: Terms) -> dict[str, object]:
     return {field: wish.get(field) or "" for field in ("class", "owner", "tenant")}
+
+
+def _may_be_for(held: Reservation, wish: Terms) -> bool:
+    return held["owner"] == _holder(wish)["owner"] and _covers(held, wish)
 
 
 class Session:
@@ -94,10 +100,12 @@ class Session:
         self._sequence = 0
         self._ours, self._asked = False, Terms()  # The id may be live by this session's doing, and for which wish.
         self._held_until, self._edge = -math.inf, ""  # An answer has shown that it is, for so long and at this edge.
+        self._former: Terms | None = None  # This wish had another holder. A late call or a lost disk may bring it back.
         self._unwished = False  # The last answer showed the id as live with other terms, which the call has renewed.
         self._booked, self._expiry = -math.inf, math.inf  # The booking's end by the stopwatch, and as the edge states it.
         self._until = -math.inf  # The wish is given up then.
         self._moved = False  # It has freed room at another edge, which takes a moment to reach this one.
+        self._first: Json = {}  # This was the first answer to it that showed the present links.
         self._thread = threading.Thread(target=self._run, name=f"headroom {id}", daemon=True)
         self._thread.start()
 
@@ -155,17 +163,20 @@ class Session:
         """Asks for a wish, and renews it. It returns why that has ended, or None if the caller has ended it."""
         self._raise_sequence()
         self._booked, self._expiry, self._until = -math.inf, math.inf, now() + self._patience
-        self._moved = False
+        self._moved, self._first = False, {}
         error: Failure | None = None
-        looked = False
+        looks = 0
+        if self._ours and _holder(self._asked) != _holder(wish):
+            self._former = self._asked
         while now() < self._until and not self._interrupted():
             sent, overdue = now(), error is not None and error.reason == "OVERDUE" and self._status.playing is None
             # Its old reservation is in the way after a blackout, or if that has another holder. Nothing flows on it.
-            clears = self._ours and (overdue or _holder(self._asked) != _holder(wish))
+            clears = self._ours and (overdue or (self._holding_edge() is not None and _holder(self._asked) != _holder(wish)))
             answer = self._clear(overdue) if clears else self._ensure(wish, self._sequence)
-            if isinstance(answer, CallError) and answer.reason == "ID_IN_USE" and self._played is None and not looked:
-                answer = self._look(wish)
-                if looked := isinstance(answer, dict):
+            if isinstance(answer, CallError) and answer.reason == "ID_IN_USE" and (self._played is None or self._former) and looks < _LOOKS:
+                answer = self._look(wish, answer)
+                if isinstance(answer, dict):
+                    looks += 1
                     continue
             if answer is None:
                 break
@@ -200,7 +211,10 @@ class Session:
         if answer.get("outdated"):
             return CallError("aborted", "OUTDATED", "another caller is using the id")
         held, rejected = answer.get("admitted") or answer.get("standing"), answer.get("rejected")
-        self._unwished = held is not None and not _covers(held, wish)
+        named = held and self._as_first_named(held)
+        self._unwished = named is not None and not _covers(named, wish)
+        if named and rejected and not self._unwished and not _covers(named, wish, operator.eq):
+            self._raise_sequence()  # A lower rate has been rejected, and a repeat is not weighed again.
         if held:
             self._held_until = sent + seconds(answer["expiresIn"]) / _DRIFT
         elif not (rejected and rejected.get("earlierMayBeLive")):
@@ -223,6 +237,13 @@ class Session:
         if rejected:
             return RejectedError(rejected)
         return None if self._booked > now() else CallError("aborted", "NOT_HELD", "the id does not hold the wish")
+
+    def _as_first_named(self, held: Reservation) -> Reservation:
+        """Links may be renamed while a wish plays, but their key stays."""
+        if (key := held.get("linksKey")) and key == self._first.get("linksKey"):
+            return {**held, "links": self._first["links"]}
+        self._first = dict(held)
+        return held
 
     def _book(self, held: Reservation, until: float) -> None:
         # An edge that was frozen grants less than it thinks, so the booking moves no further than the stated expiry has.
@@ -272,12 +293,15 @@ class Session:
         self._held_until, self._moved = -math.inf, True
         return self._ensure(wish, self._sequence)
 
-    def _look(self, wish: Terms) -> Json | CallError | None:
-        """The id may have another class from before a restart. An Ensure that is outdated has the edge show that."""
+    def _look(self, wish: Terms, in_use: CallError) -> Json | CallError | None:
+        """The id may be this box's own, with another holder. An Ensure that is outdated has the edge show that."""
         sent = now()
         answer = self._ensure(wish, 1)
-        if isinstance(answer, dict) and (old := answer.get("standing")) and old["owner"] == _holder(wish)["owner"]:
-            self._asked, self._held_until = cast(Terms, {**wish, "class": old["class"]}), sent + seconds(answer["expiresIn"]) / _DRIFT
+        if isinstance(answer, dict) and (old := answer.get("standing")):
+            if old["owner"] != _holder(wish)["owner"] and not (self._former and _may_be_for(old, self._former)):
+                return in_use
+            self._asked = cast(Terms, {**wish, "class": old["class"], "owner": old["owner"]})
+            self._held_until = sent + seconds(answer["expiresIn"]) / _DRIFT
             self._raise_sequence()
         return answer
 
@@ -326,7 +350,7 @@ class Session:
                 if error.code == "not_found" or error.reason == "OVERDUE":
                     return True
                 raise
-            return held["owner"] == _holder(wish)["owner"] and _covers(held, wish)
+            return _may_be_for(held, wish)
 
         def release() -> Json:
             if at is None and not overdue and not may_be_ours():

@@ -9,6 +9,7 @@ const WAKE_CHECK_MS = 100; // No wait is longer, since a timer does not count a 
 const DRIFT = 1.001; // Two clocks may run apart by this much.
 const LEAP = 2n ** 32n; // Calls that a box made before its restart may yet arrive, with sequences up to this far above the edge's.
 const AGE = 2n ** 42n; // No clock is so many milliseconds behind.
+const LOOKS = 3; // Late calls of its own may get in the way of a wish so often.
 const NOT_OURS = ["ID_IN_USE", "OUTDATED"];
 const OVER = [...NOT_OURS, "ID_ENDED", "MAYBE_LOST"];
 
@@ -53,17 +54,19 @@ export interface SessionOptions {
   patienceMs?: number;
 }
 
-function covers(held: Reservation, wish: Terms): boolean {
+function covers(held: Reservation, wish: Terms, rate = (has: number, wants: number) => has >= wants): boolean {
   const sorted = (links: string[] = []) => JSON.stringify([...links].sort());
   return (wish.options?.length ? wish.options : [{}]).some((option: Option) => {
     const route = option.path || option.links?.length ? option : wish;
     return (
       (route.path ? held.path === route.path : sorted(held.links) === sorted(route.links)) &&
       held.group === (option.group || wish.group || "") &&
-      held.kbps >= (option.kbps || wish.kbps || 0)
+      rate(held.kbps, Number(option.kbps || wish.kbps || 0))
     );
   });
 }
+
+const mayBeFor = (held: Reservation, wish: Terms): boolean => held.owner === (wish.owner ?? "") && covers(held, wish);
 
 const sameHolder = (a: Terms, b: Terms): boolean => (["class", "owner", "tenant"] as const).every((f) => (a[f] ?? "") === (b[f] ?? ""));
 
@@ -94,11 +97,13 @@ export class Session {
   #asked: Terms = {}; // for this wish.
   #heldUntil = -Infinity; // An answer has shown that it is, for so long
   #edge = ""; // and at this edge.
+  #former?: Terms; // This wish had another holder. A late call or a lost disk may bring it back.
   #unwished = false; // The last answer showed the id as live with other terms, which the call has renewed.
   #booked = -Infinity; // The booking's end by the stopwatch,
   #expiry = Infinity; // and as the edge states it.
   #until = -Infinity; // The wish is given up then.
   #moved = false; // It has freed room at another edge, which takes a moment to reach this one.
+  #first?: Reservation; // This was the first answer to it that showed the present links.
 
   constructor(client: Client, id: string, onChange: (status: Status) => void, { ttlMs = 90_000, patienceMs = 5000 }: SessionOptions = {}) {
     if (!(ttlMs > 0)) throw new RangeError("the ttl must be above zero");
@@ -151,18 +156,22 @@ export class Session {
     this.#unbook();
     this.#until = now() + this.#patience;
     this.#moved = false;
+    this.#first = undefined;
     let error: Failure | undefined;
-    let looked = false;
+    let looks = 0;
+    if (this.#ours && !sameHolder(this.#asked, wish)) this.#former = this.#asked;
     while (now() < this.#until && !this.#interrupted()) {
       const sent = now();
       const overdue = error?.reason === "OVERDUE" && !this.#status.playing;
       // Its old reservation is in the way after a blackout, or if that has another holder. Nothing flows on it.
-      const clears = this.#ours && (overdue || !sameHolder(this.#asked, wish));
+      const clears = this.#ours && (overdue || (this.#holdingEdge() !== undefined && !sameHolder(this.#asked, wish)));
       let answer = await (clears ? this.#clear(overdue) : this.#ensure(wish, this.#sequence));
-      if (answer instanceof CallError && answer.reason === "ID_IN_USE" && !this.#played && !looked) {
-        answer = await this.#look(wish);
-        looked = !(answer instanceof CallError);
-        if (looked) continue;
+      if (answer instanceof CallError && answer.reason === "ID_IN_USE" && (!this.#played || this.#former) && looks < LOOKS) {
+        answer = await this.#look(wish, answer);
+        if (!(answer instanceof CallError)) {
+          looks++;
+          continue;
+        }
       }
       if (!answer) break;
       if (clears && !(answer instanceof CallError && answer.transient)) {
@@ -197,7 +206,11 @@ export class Session {
   #weigh(wish: Terms, answer: EnsureResponse, sent: number): Failure | undefined {
     if (answer.outdated) return new CallError("aborted", "OUTDATED", "another caller is using the id");
     let held = answer.admitted ?? answer.standing;
-    this.#unwished = held !== undefined && !covers(held, wish);
+    const named = held && this.#asFirstNamed(held);
+    this.#unwished = named !== undefined && !covers(named, wish);
+    if (named && answer.rejected && !this.#unwished && !covers(named, wish, Object.is)) {
+      this.#raiseSequence(); // A lower rate has been rejected, and a repeat is not weighed again.
+    }
     if (held) this.#heldUntil = endOf(answer, sent);
     else if (!answer.rejected?.earlierMayBeLive) this.#heldUntil = -Infinity;
     if (held && !this.#unwished) {
@@ -221,6 +234,12 @@ export class Session {
       this.#until = this.#status.advice && rejected?.transient ? Math.min(this.#until, now() + this.#patience) : -Infinity;
     }
     return rejected ?? new CallError("aborted", "NOT_HELD", "the id does not hold the wish");
+  }
+
+  /** Links may be renamed while a wish plays, but their key stays. */
+  #asFirstNamed(held: Reservation): Reservation {
+    if (!this.#first?.linksKey || this.#first.linksKey !== held.linksKey) this.#first = held;
+    return { ...held, links: this.#first.links };
   }
 
   #book(held: Reservation, until: number): void {
@@ -280,15 +299,16 @@ export class Session {
     return this.#ensure(wish, this.#sequence);
   }
 
-  /** The id may have another class from before a restart. An Ensure that is outdated has the edge show that. */
-  async #look(wish: Terms): Promise<Answer> {
+  /** The id may be this box's own, with another holder. An Ensure that is outdated has the edge show that. */
+  async #look(wish: Terms, inUse: CallError): Promise<Answer> {
     const sent = now();
     const answer = await this.#ensure(wish, 1n);
-    if (!(answer instanceof CallError) && answer?.standing?.owner === (wish.owner ?? "")) {
-      this.#asked = { ...wish, class: answer.standing.class };
-      this.#heldUntil = endOf(answer, sent);
-      this.#raiseSequence();
-    }
+    if (answer instanceof CallError || !answer?.standing) return answer;
+    const old = answer.standing;
+    if (old.owner !== (wish.owner ?? "") && !(this.#former && mayBeFor(old, this.#former))) return inUse;
+    this.#asked = { ...wish, class: old.class, owner: old.owner };
+    this.#heldUntil = endOf(answer, sent);
+    this.#raiseSequence();
     return answer;
   }
 
@@ -327,7 +347,7 @@ export class Session {
     const mayBeOurs = async (): Promise<boolean> => {
       try {
         const { reservation } = await this.#client.call<{ reservation: Reservation }>("Get", name, this.#timeout);
-        return reservation.owner === (wish.owner ?? "") && covers(reservation, wish);
+        return mayBeFor(reservation, wish);
       } catch (error) {
         if (error instanceof CallError && (error.code === "not_found" || error.reason === "OVERDUE")) return true;
         throw error;

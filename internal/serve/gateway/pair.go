@@ -15,7 +15,8 @@ import (
 
 // needsLeader is false for a call that either half answers for itself, such as one for its metrics.
 func needsLeader(path string) bool {
-	return strings.HasPrefix(path, admissionPrefix) || path == gatePath || path == v1.StatusService_ReportExport_FullMethodName
+	return strings.HasPrefix(path, admissionPrefix) || path == gatePath ||
+		path == v1.StatusService_ReportExport_FullMethodName || path == v1.RejectionService_ListRefused_FullMethodName
 }
 
 // sender sends a call on a connection. One that the half refused for not leading counts as unsent.
