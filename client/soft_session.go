@@ -156,26 +156,24 @@ func sameHolder(a, b *v1.EnsureRequest) bool {
 
 // mayBeFor reports whether an unanswered request for a wish may have made a reservation. Either may be nil.
 func mayBeFor(held *v1.Reservation, wish *v1.EnsureRequest) bool {
-	return held != nil && wish != nil && held.Owner == wish.Owner && covers(held, wish)
+	return held != nil && wish != nil && held.Owner == wish.Owner && coveredRate(held, wish) > 0
 }
 
-// covers reports whether a reservation is one of a wish's options, or has a higher rate than one.
-func covers(held *v1.Reservation, wish *v1.EnsureRequest) bool {
-	return matches(held, wish, func(kbps uint32) bool { return held.Kbps >= kbps })
-}
-
-func matches(held *v1.Reservation, wish *v1.EnsureRequest, rate func(kbps uint32) bool) bool {
+// coveredRate is the highest rate of a wish's options that a reservation has room for, or zero.
+func coveredRate(held *v1.Reservation, wish *v1.EnsureRequest) (rate uint32) {
 	options := wish.Options
 	if len(options) == 0 {
 		options = []*v1.Option{{}}
 	}
-	return slices.ContainsFunc(options, func(o *v1.Option) bool {
-		path, links := o.GetPath(), o.GetLinks()
+	for _, o := range options {
+		path, links, kbps := o.GetPath(), o.GetLinks(), cmp.Or(o.GetKbps(), wish.Kbps)
 		if path == "" && len(links) == 0 {
 			path, links = wish.Path, wish.Links
 		}
-		sameLinks := slices.Equal(slices.Sorted(slices.Values(links)), slices.Sorted(slices.Values(held.Links)))
-		return (path != "" && held.Path == path || path == "" && sameLinks) &&
-			held.Group == cmp.Or(o.GetGroup(), wish.Group) && rate(cmp.Or(o.GetKbps(), wish.Kbps))
-	})
+		sameLinks := slices.Equal(slices.Sorted(slices.Values(links)), slices.Sorted(slices.Values(held.GetLinks())))
+		if (path != "" && held.GetPath() == path || path == "" && sameLinks) && held.GetGroup() == cmp.Or(o.GetGroup(), wish.Group) && held.GetKbps() >= kbps {
+			rate = max(rate, kbps)
+		}
+	}
+	return rate
 }

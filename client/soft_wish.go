@@ -2,21 +2,14 @@ package client
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/durationpb"
 
-	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/api/reason"
 	"headroom/internal/host/stopwatch"
@@ -127,10 +120,11 @@ func (s *SoftSession) weigh(w *softWish, answer *v1.EnsureResponse, sent time.Ti
 	if held != nil || !answer.GetRejected().GetEarlierMayBeLive() {
 		s.heldUntil = endOf(answer, sent)
 	}
-	named := w.asFirstNamed(held)
-	if s.unwished = held != nil && !covers(named, w.terms); held != nil && !s.unwished {
-		if answer.GetRejected() != nil && !matches(named, w.terms, func(kbps uint32) bool { return held.Kbps == kbps }) {
-			s.raiseSequence() // A lower rate has been rejected, and a repeat is not weighed again.
+	rate := coveredRate(w.asFirstNamed(held), w.terms)
+	if s.unwished = held != nil && rate == 0; rate > 0 {
+		if rate < held.Kbps { // A lower rate has been rejected, and a repeat is not weighed again.
+			held.Kbps = rate
+			s.raiseSequence()
 		}
 		w.book(held, s.heldUntil.Add(-s.timeout()/4))
 	} else if held != nil || !w.booked.After(now) || answer.GetRejected() != nil && !answer.GetRejected().GetEarlierMayBeLive() {
@@ -190,99 +184,6 @@ func (w *softWish) book(held *v1.Reservation, until time.Time) {
 
 func (s *SoftSession) raiseSequence() {
 	s.sequence = max(s.sequence+1, uint64(max(0, time.Now().UnixMilli())))
-}
-
-// look finds out whether the id is this box's own, with another holder. An Ensure that is outdated has the edge show that.
-func (s *SoftSession) look(w *softWish, inUse error) error {
-	sent := stopwatch.Now()
-	answer, err := s.ensure(w, 1)
-	old := answer.GetStanding()
-	if old == nil {
-		return err
-	}
-	if old.Owner != w.terms.Owner && !mayBeFor(old, s.former) {
-		return inUse
-	}
-	s.asked, s.heldUntil = &v1.EnsureRequest{Class: old.Class, Owner: old.Owner, Tenant: w.terms.Tenant}, endOf(answer, sent)
-	s.raiseSequence()
-	return nil
-}
-
-// dropUnwished releases a reservation on which nothing flows, since each wish that fails would renew it.
-func (s *SoftSession) dropUnwished() {
-	if s.ours && s.unwished && !s.interrupted() {
-		_ = s.clear(&softWish{until: stopwatch.Now().Add(s.timeout())}, false) // If that fails, it expires.
-	}
-}
-
-// holds reports whether an answer has shown that the id is live, and this session's.
-func (s *SoftSession) holds() bool { return stopwatch.Now().Before(s.heldUntil) }
-
-// edgeFor returns the edge that holds the reservation, or else the one that serves the subscriber now.
-func (s *SoftSession) edgeFor(held bool) v1.AdmissionServiceClient {
-	if held {
-		return s.client.by(route{edge: s.edge}).Admission
-	}
-	return s.client.Admission
-}
-
-func (s *SoftSession) ensure(w *softWish, sequence uint64) (answer *v1.EnsureResponse, err error) {
-	const usualWait = 200 * time.Millisecond
-	s.ours, s.asked = true, w.terms
-	r := proto.CloneOf(w.terms)
-	r.Id, r.Sequence, r.Ttl, r.Wait = s.id, sequence, durationpb.New(s.options.TTL), durationpb.New(min(usualWait, s.timeout()/2))
-	var header metadata.MD
-	to := s.edgeFor(s.status.Playing != nil && s.holds())
-	if s.ask(w, func(ctx context.Context) { answer, err = to.Ensure(ctx, r, grpc.Header(&header)) }); err != nil {
-		return nil, err
-	}
-	if edge := cmp.Or(header.Get(api.EdgeHeader)...); edge == s.edge || !s.holds() {
-		s.edge = edge
-		return answer, nil
-	}
-	_ = s.clear(w, false) // The subscriber has moved, and what it has left behind may have been in the way. If this fails, that expires.
-	s.heldUntil, w.moved = time.Time{}, true
-	return s.ensure(w, s.sequence)
-}
-
-// clear releases the id to make way for a wish.
-func (s *SoftSession) clear(w *softWish, overdue bool) (err error) {
-	s.ask(w, func(ctx context.Context) { err = s.release(ctx, overdue) })
-	s.unwished = false
-	s.raiseSequence() // A late copy must not end what follows.
-	return err
-}
-
-// ask makes a call, and gives that up if the wish ends first.
-func (s *SoftSession) ask(w *softWish, call func(context.Context)) {
-	ctx, cancel := context.WithTimeout(context.Background(), s.timeout())
-	answered := make(chan struct{})
-	go func() {
-		defer close(answered)
-		call(ctx)
-	}()
-	s.sleep(w, w.until.Sub(stopwatch.Now()), answered)
-	cancel()
-	<-answered
-}
-
-func (s *SoftSession) sendRelease() error {
-	ctx, cancel := context.WithTimeout(context.Background(), s.timeout())
-	defer cancel()
-	return s.release(ctx, false)
-}
-
-// release looks first, unless an answer has shown that the id is this session's or overdue.
-func (s *SoftSession) release(ctx context.Context, overdue bool) error {
-	held := s.holds()
-	if !held && !overdue {
-		found, err := s.client.Admission.Get(ctx, &v1.GetRequest{Id: s.id, Tenant: s.asked.Tenant})
-		if gone := status.Code(err) == codes.NotFound || reason.Of(err) == reason.Overdue; !gone && !mayBeFor(found.GetReservation(), s.asked) {
-			return err
-		}
-	}
-	_, err := s.edgeFor(held).Release(ctx, &v1.ReleaseRequest{Id: s.id, Sequence: s.sequence, Tenant: s.asked.Tenant})
-	return err
 }
 
 // sleep waits in slices, since a timer does not count a suspension.

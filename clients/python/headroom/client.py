@@ -2,17 +2,18 @@
 
 import collections
 import contextlib
+import functools
 import http.client
 import ipaddress
 import json
 import os
-import re
 import selectors
 import ssl
 import urllib.parse
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, Self, cast
 
+from .credential import Credential, CredentialFile
 from .deadline import Deadline
 from .messages import Decision, EnsureRequest, EnsureResponse, HintRequest, Json, Reservation, ReserveRequest
 
@@ -60,6 +61,11 @@ def _read_answer(status: int, body: bytes) -> Json:
     raise CallError(answer["code"], reason, answer.get("message", ""))
 
 
+@functools.cache
+def _system_roots() -> ssl.SSLContext:
+    return ssl.create_default_context()
+
+
 def _is_loopback(host: str) -> bool:
     try:
         return host == "localhost" or ipaddress.ip_address(host).is_loopback
@@ -67,32 +73,28 @@ def _is_loopback(host: str) -> bool:
         return False
 
 
-def _read_token(text: str) -> str:
-    """Takes a token as an editor or a shell may have saved it. An error of http.client's would quote it."""
-    token = text.removeprefix("\ufeff").strip()
-    if not re.fullmatch("[!-~]*", token):
-        raise ValueError("the token is not one word of ASCII; a token file holds only the token")
-    return token
-
-
 class _Address:
     """One node, and the idle connections to it."""
 
-    def __init__(self, url: str, tls: ssl.SSLContext | None, has_token: bool) -> None:
+    def __init__(self, url: str, credential: Callable[[], Credential]) -> None:
         parts = urllib.parse.urlsplit(url)
         if parts.scheme not in ("http", "https") or not parts.hostname or parts.path.strip("/"):
             raise ValueError(f"{url!r} is not an address such as https://10.0.0.1:7101")
-        if has_token and parts.scheme == "http" and not _is_loopback(parts.hostname):
-            raise ValueError(f"refusing to send a token to {url} without TLS: use https")
-        self._url, self._host = url, parts.hostname
-        self._tls = (tls or ssl.create_default_context()) if parts.scheme == "https" else None
-        self._port = parts.port or (443 if self._tls else 80)
+        self._url, self._host, self._secure, self.credential = url, parts.hostname, parts.scheme == "https", credential
+        self._port = parts.port or (443 if self._secure else 80)
+        self._authorization()
         # A process uses only the connections that it has opened. A deque needs no lock, which a fork could leave held.
         self._idle: dict[int, collections.deque[http.client.HTTPConnection]] = {}
 
+    def _authorization(self) -> dict[str, str]:
+        token = self.credential().token
+        if token and not self._secure and not _is_loopback(self._host):
+            raise ValueError(f"refusing to send a token to {self._url} without TLS: use https")
+        return {"Authorization": f"Bearer {token}"} if token else {}
+
     def post(self, path: str, body: bytes, headers: Mapping[str, str], timeout: float) -> tuple[Json, str]:
         """Returns the answer, and the edge that gave it if a gateway says which."""
-        deadline = Deadline(timeout)
+        deadline, headers = Deadline(timeout), {**headers, **self._authorization()}
         connection = self._take_idle() or self._connect(timeout)
         try:
             deadline.bind(connection)
@@ -131,8 +133,8 @@ class _Address:
 
     def _connect(self, timeout: float) -> http.client.HTTPConnection:
         connection = (
-            http.client.HTTPSConnection(self._host, self._port, timeout=timeout, context=self._tls)
-            if self._tls
+            http.client.HTTPSConnection(self._host, self._port, timeout=timeout, context=self.credential().tls or _system_roots())
+            if self._secure
             else http.client.HTTPConnection(self._host, self._port, timeout=timeout)
         )
         try:
@@ -164,14 +166,13 @@ class Client:
         subscriber: str = "",
         timeout: float = 12,
     ) -> None:
-        token = _read_token(token or "")
-        tls = ssl.create_default_context(cadata=ca) if ca else None
-        self._addresses = [_Address(url, tls, bool(token)) for url in ([addresses] if isinstance(addresses, str) else addresses)]
+        given = Credential.of(token or "", ca)
+        urls = [addresses] if isinstance(addresses, str) else addresses
+        self._addresses = [_Address(url, lambda: given) for url in urls]
         if not self._addresses:
             raise ValueError("give the edge's address")
         headers = {
             "Content-Type": "application/json",
-            "Authorization": token and f"Bearer {token}",
             _EDGE: edge,
             _SUBSCRIBER: subscriber,
         }
@@ -182,10 +183,12 @@ class Client:
 
     @classmethod
     def from_credential(cls, addresses: str | Sequence[str], file: str | os.PathLike[str], **options: Any) -> Self:
-        """Takes the token and the CA from a file such as the cluster's client.json."""
-        with open(file, encoding="utf-8-sig") as text:
-            credential = json.load(text)
-        return cls(addresses, token=credential["token"], ca=credential.get("ca") or "", **options)
+        """Takes the token and the CA from a file such as the cluster's client.json, and again whenever that changes."""
+        credential = CredentialFile(file)
+        client = cls(addresses, token=credential.latest().token, **options)
+        for address in client._addresses:
+            address.credential = credential.latest
+        return client
 
     def call(self, method: str, request: Mapping[str, object], timeout: float | None = None) -> Json:
         """Calls any method of AdmissionService that is not a stream, or raises CallError."""

@@ -4,7 +4,6 @@ import copy
 import datetime
 import logging
 import math
-import operator
 import os
 import random
 import threading
@@ -56,24 +55,23 @@ class Status:
     trying: bool = False  # The session is asking for a wish, and another status will follow.
 
 
-def _covers(held: Reservation, wish: Terms, rate: Callable[[int, int], bool] = operator.ge) -> bool:
-    def fits(option: Option) -> bool:
-        route = option if option.get("path") or option.get("links") else wish
-        return (
-            (held["path"] == route["path"] if route.get("path") else sorted(held["links"]) == sorted(route.get("links", ())))
-            and held["group"] == (option.get("group") or wish.get("group") or "")
-            and rate(held["kbps"], int(option.get("kbps") or wish.get("kbps", 0)))
-        )
+def _covered_rate(held: Reservation, wish: Terms) -> int:
+    """Returns the highest rate of the wish's options that a reservation has room for, or zero."""
 
-    return any(map(fits, wish.get("options") or [Option()]))
+    def rate(option: Option) -> int:
+        route, kbps = option if option.get("path") or option.get("links") else wish, int(option.get("kbps") or wish.get("kbps", 0))
+        same_route = held["path"] == route["path"] if route.get("path") else sorted(held["links"]) == sorted(route.get("links", ()))
+        return kbps if same_route and held["group"] == (option.get("group") or wish.get("group") or "") and held["kbps"] >= kbps else 0
+
+    return max(map(rate, wish.get("options") or [Option()]))
 
 
-def _holder(wish: Terms) -> dict[str, object]:
+def _holder(wish: Terms | Reservation) -> dict[str, object]:
     return {field: wish.get(field) or "" for field in ("class", "owner", "tenant")}
 
 
 def _may_be_for(held: Reservation, wish: Terms) -> bool:
-    return held["owner"] == _holder(wish)["owner"] and _covers(held, wish)
+    return _holder(held)["owner"] == _holder(wish)["owner"] and _covered_rate(held, wish) > 0
 
 
 class Session:
@@ -211,10 +209,11 @@ class Session:
         if answer.get("outdated"):
             return CallError("aborted", "OUTDATED", "another caller is using the id")
         held, rejected = answer.get("admitted") or answer.get("standing"), answer.get("rejected")
-        named = held and self._as_first_named(held)
-        self._unwished = named is not None and not _covers(named, wish)
-        if named and rejected and not self._unwished and not _covers(named, wish, operator.eq):
-            self._raise_sequence()  # A lower rate has been rejected, and a repeat is not weighed again.
+        rate = _covered_rate(self._as_first_named(held), wish) if held else 0
+        self._unwished = held is not None and not rate
+        if held and 0 < rate < held["kbps"]:  # A lower rate has been rejected, and a repeat is not weighed again.
+            held = {**held, "kbps": rate}
+            self._raise_sequence()
         if held:
             self._held_until = sent + seconds(answer["expiresIn"]) / _DRIFT
         elif not (rejected and rejected.get("earlierMayBeLive")):
@@ -276,11 +275,14 @@ class Session:
     def _holding_edge(self) -> str | None:
         return self._edge if now() < self._held_until else None
 
+    def _request(self, wish: Terms, sequence: int) -> Json:
+        wait = duration(min(0.2, self._timeout / 2))
+        return {**wish, "id": self._id, "sequence": str(sequence), "ttl": duration(self._ttl), "wait": wait}
+
     def _ensure(self, wish: Terms, sequence: int) -> Json | CallError | None:
         """A renewal goes to the edge that holds the reservation, and a new wish to the one that serves the subscriber now."""
         self._ours, self._asked = True, wish
-        wait = duration(min(0.2, self._timeout / 2))
-        request = {**wish, "id": self._id, "sequence": str(sequence), "ttl": duration(self._ttl), "wait": wait}
+        request = self._request(wish, sequence)
         at = self._holding_edge() if self._status.playing is not None else None
         reply = self._ask(lambda: self._client._call_at(at, "Ensure", request, self._timeout))
         if not isinstance(reply, tuple):
@@ -298,9 +300,9 @@ class Session:
         sent = now()
         answer = self._ensure(wish, 1)
         if isinstance(answer, dict) and (old := answer.get("standing")):
-            if old["owner"] != _holder(wish)["owner"] and not (self._former and _may_be_for(old, self._former)):
+            if _holder(old)["owner"] != _holder(wish)["owner"] and not (self._former and _may_be_for(old, self._former)):
                 return in_use
-            self._asked = cast(Terms, {**wish, "class": old["class"], "owner": old["owner"]})
+            self._asked = cast(Terms, {**wish, **_holder(old), "tenant": _holder(wish)["tenant"]})
             self._held_until = sent + seconds(answer["expiresIn"]) / _DRIFT
             self._raise_sequence()
         return answer
@@ -350,7 +352,8 @@ class Session:
                 if error.code == "not_found" or error.reason == "OVERDUE":
                     return True
                 raise
-            return _may_be_for(held, wish)
+            # Only an Ensure tells whether Reserve has made it, by ID_IN_USE. With this sequence it changes nothing.
+            return _may_be_for(held, wish) and "outdated" in self._client.call("Ensure", self._request(wish, 1), self._timeout)
 
         def release() -> Json:
             if at is None and not overdue and not may_be_ours():

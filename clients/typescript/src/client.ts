@@ -1,11 +1,11 @@
 // The plain calls, as JSON over HTTP.
 
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
 import http from "node:http";
 import https from "node:https";
 import { isIPv4 } from "node:net";
 import { text } from "node:stream/consumers";
+import { checked, type Credential, follow } from "./credential.js";
 import type * as api from "./messages.js";
 
 const EDGE = "Headroom-Edge";
@@ -60,22 +60,6 @@ function readAnswer(status: number | undefined, body: string): object {
 
 const isLoopback = (host: string): boolean => host === "localhost" || host === "[::1]" || (isIPv4(host) && host.startsWith("127."));
 
-/** Takes a token as an editor or a shell may have saved it. */
-function readToken(text: string): string {
-  const token = text.trim();
-  if (!/^[!-~]*$/.test(token)) throw new TypeError("the token is not one word of ASCII; a token file holds only the token");
-  return token;
-}
-
-function readCredential(file: string): ClientOptions {
-  const text = new TextDecoder().decode(readFileSync(file));
-  try {
-    return JSON.parse(text) as ClientOptions;
-  } catch {
-    throw new TypeError(`${file} is not a credential file in JSON`); // The parser's own error would quote the token.
-  }
-}
-
 /** The edge is the one that has answered, if a gateway says which. */
 export interface Reply<Answer> {
   answer: Answer;
@@ -91,10 +75,7 @@ interface Lead {
 /** This names a method of Client that is only for sessions. */
 export const callAt = Symbol("callAt");
 
-export interface ClientOptions {
-  token?: string;
-  /** The cluster's CA, as PEM. Without it the system's are trusted. */
-  ca?: string;
+export interface ClientOptions extends Credential {
   /** These say which edge is meant, as a gateway needs. */
   edge?: string;
   subscriber?: string;
@@ -108,20 +89,30 @@ class Address {
   readonly #protocol: typeof http | typeof https;
   readonly agent: http.Agent;
 
-  constructor(address: string, { token, ca }: ClientOptions) {
+  constructor(
+    address: string,
+    public credential: () => Credential,
+  ) {
     const url = (this.#url = new URL(address));
     if (!["http:", "https:"].includes(url.protocol) || url.pathname !== "/") {
       throw new TypeError(`${address} is not an address such as https://10.0.0.1:7101`);
     }
-    if (token && url.protocol === "http:" && !isLoopback(url.hostname)) {
-      throw new TypeError(`refusing to send a token to ${address} without TLS: use https`);
-    }
+    this.#access();
     this.#protocol = url.protocol === "https:" ? https : http;
-    this.agent = new this.#protocol.Agent({ keepAlive: true, maxFreeSockets: 8, ca });
+    this.agent = new this.#protocol.Agent({ keepAlive: true, maxFreeSockets: 8 });
+  }
+
+  #access(): { ca?: string; authorization: Record<string, string> } {
+    const { token, ca } = this.credential();
+    if (token && this.#url.protocol === "http:" && !isLoopback(this.#url.hostname)) {
+      throw new TypeError(`refusing to send a token to ${this.#url.origin} without TLS: use https`);
+    }
+    return { ca, authorization: token ? { Authorization: `Bearer ${token}` } : {} };
   }
 
   async post(path: string, body: string, headers: Record<string, string>, timeoutMs: number): Promise<Reply<object>> {
-    const request = this.#protocol.request(this.#url, { method: "POST", path, headers, agent: this.agent });
+    const { ca, authorization } = this.#access();
+    const request = this.#protocol.request(this.#url, { method: "POST", path, headers: { ...headers, ...authorization }, agent: this.agent, ca });
     let sent = false;
     let late = false;
     const timer = setTimeout(() => {
@@ -161,20 +152,21 @@ export class Client {
   #edge?: string; // One of two addresses may pass to another edge. So unless the caller names the edge, the first leader to answer does.
 
   constructor(addresses: string | string[], options: ClientOptions = {}) {
-    this.#addresses = [addresses].flat().map((address) => new Address(address, options));
+    const given = checked(options);
+    this.#addresses = [addresses].flat().map((address) => new Address(address, () => given));
     if (this.#addresses.length === 0) throw new TypeError("give the edge's address");
-    const token = readToken(options.token ?? "");
-    if (token) this.#headers["Authorization"] = `Bearer ${token}`;
     if (options.edge) this.#headers[EDGE] = options.edge;
     if (options.subscriber) this.#headers[SUBSCRIBER] = options.subscriber;
     this.#timeoutMs = options.timeoutMs ?? 12_000;
     if (options.edge || options.subscriber || this.#addresses.length === 1) this.#edge = "";
   }
 
-  /** Takes the token and the CA from a file such as the cluster's client.json. */
+  /** Takes the token and the CA from a file such as the cluster's client.json, and again whenever that changes. */
   static fromCredential(addresses: string | string[], file: string, options: ClientOptions = {}): Client {
-    const { token, ca } = readCredential(file);
-    return new Client(addresses, { ...options, token, ca: ca || undefined });
+    const latest = follow(file);
+    const client = new Client(addresses, { ...options, ...latest() });
+    for (const address of client.#addresses) address.credential = latest;
+    return client;
   }
 
   /** Calls any method of AdmissionService that is not a stream, or throws a CallError. */

@@ -54,19 +54,21 @@ export interface SessionOptions {
   patienceMs?: number;
 }
 
-function covers(held: Reservation, wish: Terms, rate = (has: number, wants: number) => has >= wants): boolean {
+/** The highest rate of the wish's options that a reservation has room for, or zero. */
+function coveredRate(held: Reservation, wish: Terms): number {
   const sorted = (links: string[] = []) => JSON.stringify([...links].sort());
-  return (wish.options?.length ? wish.options : [{}]).some((option: Option) => {
+  const rates = (wish.options?.length ? wish.options : [{}]).map((option: Option) => {
     const route = option.path || option.links?.length ? option : wish;
-    return (
-      (route.path ? held.path === route.path : sorted(held.links) === sorted(route.links)) &&
-      held.group === (option.group || wish.group || "") &&
-      rate(held.kbps, Number(option.kbps || wish.kbps || 0))
-    );
+    const kbps = Number(option.kbps || wish.kbps || 0);
+    const sameRoute = route.path ? held.path === route.path : sorted(held.links) === sorted(route.links);
+    return sameRoute && held.group === (option.group || wish.group || "") && held.kbps >= kbps ? kbps : 0;
   });
+  return Math.max(...rates);
 }
 
-const mayBeFor = (held: Reservation, wish: Terms): boolean => held.owner === (wish.owner ?? "") && covers(held, wish);
+const sameOwner = (a: Terms, b: Terms): boolean => (a.owner ?? "") === (b.owner ?? "");
+
+const mayBeFor = (held: Reservation, wish: Terms): boolean => sameOwner(held, wish) && coveredRate(held, wish) > 0;
 
 const sameHolder = (a: Terms, b: Terms): boolean => (["class", "owner", "tenant"] as const).every((f) => (a[f] ?? "") === (b[f] ?? ""));
 
@@ -206,9 +208,10 @@ export class Session {
   #weigh(wish: Terms, answer: EnsureResponse, sent: number): Failure | undefined {
     if (answer.outdated) return new CallError("aborted", "OUTDATED", "another caller is using the id");
     let held = answer.admitted ?? answer.standing;
-    const named = held && this.#asFirstNamed(held);
-    this.#unwished = named !== undefined && !covers(named, wish);
-    if (named && answer.rejected && !this.#unwished && !covers(named, wish, Object.is)) {
+    const rate = held ? coveredRate(this.#asFirstNamed(held), wish) : 0;
+    this.#unwished = held !== undefined && !rate;
+    if (held && rate && rate < held.kbps) {
+      held = { ...held, kbps: rate };
       this.#raiseSequence(); // A lower rate has been rejected, and a repeat is not weighed again.
     }
     if (held) this.#heldUntil = endOf(answer, sent);
@@ -280,12 +283,16 @@ export class Session {
     return now() < this.#heldUntil ? this.#edge : undefined;
   }
 
+  #request(wish: Terms, sequence: bigint): object {
+    const wait = duration(Math.min(200, this.#timeout / 2));
+    return { ...wish, id: this.#id, sequence: String(sequence), ttl: duration(this.#ttl), wait };
+  }
+
   /** A renewal goes to the edge that holds the reservation, and a new wish to the one that serves the subscriber now. */
   async #ensure(wish: Terms, sequence: bigint): Promise<Answer> {
     this.#ours = true;
     this.#asked = wish;
-    const wait = duration(Math.min(200, this.#timeout / 2));
-    const request = { ...wish, id: this.#id, sequence: String(sequence), ttl: duration(this.#ttl), wait };
+    const request = this.#request(wish, sequence);
     const at = this.#status.playing && this.#holdingEdge();
     const reply = await this.#ask(() => this.#client[callAt]<EnsureResponse>(at, "Ensure", request, this.#timeout));
     if (!reply || reply instanceof CallError) return reply;
@@ -305,7 +312,7 @@ export class Session {
     const answer = await this.#ensure(wish, 1n);
     if (answer instanceof CallError || !answer?.standing) return answer;
     const old = answer.standing;
-    if (old.owner !== (wish.owner ?? "") && !(this.#former && mayBeFor(old, this.#former))) return inUse;
+    if (!sameOwner(old, wish) && !(this.#former && mayBeFor(old, this.#former))) return inUse;
     this.#asked = { ...wish, class: old.class, owner: old.owner };
     this.#heldUntil = endOf(answer, sent);
     this.#raiseSequence();
@@ -347,7 +354,9 @@ export class Session {
     const mayBeOurs = async (): Promise<boolean> => {
       try {
         const { reservation } = await this.#client.call<{ reservation: Reservation }>("Get", name, this.#timeout);
-        return mayBeFor(reservation, wish);
+        if (!mayBeFor(reservation, wish)) return false;
+        // Only an Ensure tells whether Reserve has made it, by ID_IN_USE. With this sequence it changes nothing.
+        return Boolean((await this.#client.call<EnsureResponse>("Ensure", this.#request(wish, 1n), this.#timeout)).outdated);
       } catch (error) {
         if (error instanceof CallError && (error.code === "not_found" || error.reason === "OVERDUE")) return true;
         throw error;

@@ -31,9 +31,13 @@ func TestASessionGetsALowerRateThatWasRejectedAtFirst(t *testing.T) {
 			return rig.Unless(held.GetStranded(), "it is not stranded: %v", err)
 		})
 		b.tune("news", 4000)
-		b.expect("trying", "news@8000")
+		b.expect("trying", "news@4000")
+		s.holds("news@8000")
 		s.Headroom("link-up", "core")
-		b.expect("news@4000")
+		rig.Eventually(s.t, func() error {
+			held, err := s.north.Get(s.t.Context(), "box")
+			return rig.Unless(held.GetKbps() == 4000, "the edge holds %v: %v", held, err)
+		})
 		b.call("off", "{}")
 	})
 }

@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"cmp"
 	"encoding/json"
 	"os"
 	"testing"
@@ -27,6 +28,15 @@ func TestTLSAndTokens(t *testing.T) {
 			b := startBox(t, l, settings{Addresses: []string{url}, Credential: credential, ID: l.name, TTLMs: ttl.Milliseconds()})
 			b.tune("news", 8000)
 			b.expect("trying", want)
+			if want != "news@8000" && l.name != "go" { // A Go program reads the file by itself.
+				text, err := os.ReadFile(right)
+				rig.Check(t, cmp.Or(err, os.WriteFile(credential, text, 0o600)))
+				b.tune("news", 8000)
+				b.expect("trying", "news@8000")
+				rig.Check(t, os.WriteFile(credential, text[:9], 0o600))
+				b.tune("sport", 8000)
+				b.expect("trying", "sport@8000")
+			}
 			b.pullThePlug()
 		}
 	})

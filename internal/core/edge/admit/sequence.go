@@ -85,7 +85,7 @@ func (d *Desk) release(r *call.Request, k book.Key) *call.Answer {
 	if r.Sequence != 0 {
 		if refusal := d.unsequenced(); refusal != nil {
 			return refusal
-		} else if bars(known, r) || state == book.Live && known.Sequence == 0 { // What Reserve has made is not the caller's.
+		} else if bars(known, r) {
 			return &done
 		}
 	}
