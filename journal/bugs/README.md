@@ -30,6 +30,12 @@ A story is listed once, under the subject of its title.
 
 ## Requests, sessions and the Go client
 
+- [Forked Python workers heard each other's answers](forked-python-workers-shared-a-connection.md)
+- [A session released what it had never held](a-session-released-what-it-never-held.md)
+- [A client put its token into an error](a-client-quoted-its-token.md)
+- [A client followed an address to another edge](a-client-followed-an-address-to-another-edge.md)
+- [A half that was cut off hid the leader](a-cut-off-half-hid-the-leader.md)
+- [Routine changes ended sessions on `Ensure`](routine-changes-ended-soft-sessions.md)
 - [A batch's search skipped the part that was in its way](a-batchs-search-skipped-the-part-in-its-way.md)
 - [A box that tried again kept its own id barred](a-box-kept-its-own-id-barred.md)
 - [A carried expiry hid a late copy's extension](a-carried-expiry-hid-an-extension.md)
