@@ -596,6 +596,18 @@ A story is listed once, under the subject of its title.
 
 ## Rx calls and Kamailio
 
+- [A BYE to another fork unbooked the call](kamailio-counted-byes.md)
+- [A restarted Kamailio forgot a stated rate](restarted-kamailio-forgot-a-stated-rate.md)
+- [A restarted Kamailio served before it had a gateway](kamailio-served-before-it-had-a-gateway.md)
+- [A restarted Kamailio could not end the calls of an overfull link](kamailio-stranded-the-calls-of-an-overfull-link.md)
+- [A made-up Route booked a call as an emergency, or as another subscriber's](a-made-up-route-booked-a-call.md)
+- [Kamailio took silence for a refusal](kamailio-took-silence-for-a-refusal.md)
+- [A gateway that woke or stopped threw terminations away](rx-threw-terminations-away.md)
+- [A cut-off edge renewed no Rx call](cut-off-edge-renewed-no-rx-call.md)
+- [A TLS key update dropped an Rx peer](tls-key-update-dropped-an-rx-peer.md)
+- [A full log hung up Rx calls that stepped down](full-log-hung-up-rx-calls-that-stepped-down.md)
+- [A restarted gateway refused the refreshes of an edge that was away](restarted-gateway-refused-refreshes.md)
+- [A trial booked ended calls after Kamailio restarted](trial-booked-ended-calls-after-a-kamailio-restart.md)
 - [A fibre cut hung up Rx calls during an election](rx-hung-up-calls-during-an-election.md)
 - [A late copy of an Rx update undid a later one](rx-late-copy-undid-a-later-update.md)
 - [A late Rx request revived its call after a lost disk](a-late-rx-request-revived-its-call.md)
