@@ -136,7 +136,11 @@ func NewLine(address string, o Options) (*Line, error) {
 	if o.Standby != "" {
 		halves = append(halves, &Node{URL: cmp.Or(canonical(o.Standby), o.Standby)})
 	}
-	return newLine(func(n *Node) (*grpc.ClientConn, error) { return prepare(n.URL, o.forHalf(n)) }, true, halves)
+	l, err := newLine(func(n *Node) (*grpc.ClientConn, error) { return prepare(n.URL, o.forHalf(n)) }, true, halves)
+	if err == nil {
+		l.unnamed = o.Edge == "" && !o.Subscriber.IsValid()
+	}
+	return l, err
 }
 
 // forHalf lets a half that the edge has named show a certificate for its own address.

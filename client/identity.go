@@ -1,9 +1,13 @@
 package client
 
 import (
+	"context"
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
+	"headroom/api"
 	v1 "headroom/api/headroomv1"
 )
 
@@ -32,6 +36,19 @@ func edgeIn(answer *v1.GetLeadResponse) edgeNames {
 // isStranger needs the lock.
 func (l *Line) isStranger(h *half) bool {
 	return h.wrongEdge || len(h.edge) > 0 && !slices.ContainsFunc(h.edge, func(id string) bool { return slices.Contains(l.edge, id) })
+}
+
+// naming has a call name the line's edge if it goes to a given address that has yet to say who is there, as after a time without calls.
+func (l *Line) naming(ctx context.Context, lead *Lead) (_ context.Context, named bool) {
+	if lead.Confirmed() || !l.unnamed || !l.paired.Load() || lead.half.node.ID != "" {
+		return ctx, false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if own, _ := metadata.FromOutgoingContext(ctx); len(l.edge) != 1 || len(own.Get(api.EdgeHeader)) > 0 {
+		return ctx, false
+	}
+	return metadata.AppendToOutgoingContext(ctx, api.EdgeHeader, l.edge[0]), true
 }
 
 // speaksForFirst reports whether an answer is about the edge at the caller's first address. It needs the lock.

@@ -34,6 +34,7 @@ var errLineClosed = status.Error(codes.Canceled, "the client has been closed")
 type Line struct {
 	connect func(*Node) (*grpc.ClientConn, error)
 	learns  bool // No directory lists the halves, so the edge's own word does.
+	unnamed bool // The caller's options name neither an edge nor a subscriber.
 	lead    atomic.Pointer[Lead]
 	paired  atomic.Bool
 	use     use
@@ -94,7 +95,11 @@ func (l *Line) another() (*Line, error) {
 	if len(l.halves) == 0 {
 		return nil, errLineClosed
 	}
-	return newLine(l.connect, l.learns, l.nodes())
+	next, err := newLine(l.connect, l.learns, l.nodes())
+	if err == nil {
+		next.unnamed, next.edge, next.settled = l.unnamed, l.edge, l.settled
+	}
+	return next, err
 }
 
 func (l *Line) nodes() (nodes []*Node) {
@@ -248,9 +253,10 @@ func (l *Line) invoke(ctx context.Context, method string, request, reply any, op
 		}
 		ctx, done := lead.bind(ctx)
 		defer done()
+		ctx, named := l.naming(ctx, lead)
 		var reached peer.Peer
 		err = explainEnd(ctx, lead.half.conn.Invoke(ctx, method, request, reply, append(slices.Clip(options), grpc.Peer(&reached))...))
-		return api.IsNotLeader(err) || status.Code(err) == codes.Unavailable && reached.Addr == nil
+		return api.IsNotLeader(err) || named && api.IsWrongEdge(err) || status.Code(err) == codes.Unavailable && reached.Addr == nil
 	})
 	return err
 }
@@ -259,6 +265,7 @@ func (l *Line) invoke(ctx context.Context, method string, request, reply any, op
 func (l *Line) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (stream grpc.ClientStream, err error) {
 	l.Pursue(ctx, func(lead *Lead) bool {
 		ctx, done := lead.bind(ctx)
+		ctx, _ = l.naming(ctx, lead)
 		context.AfterFunc(ctx, done)
 		context.AfterFunc(ctx, l.Hold())
 		ended := func(err error) error {

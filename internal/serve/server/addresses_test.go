@@ -78,3 +78,19 @@ func TestOnlyTheLeaderRefusesATokenOrASubscriber(t *testing.T) {
 		}
 	}
 }
+
+// The line has yet to hear who is at the address now, as after a time without calls.
+func TestNoCallIsDecidedAtAnAddressThatHasJustPassedToAnotherEdge(t *testing.T) {
+	own, standby := startPair(t)
+	own.takeOver(1)
+	line := follow(t, own, standby)
+	awaitLeader(t, line, own)
+	for own.standBy(); line.Lead().Confirmed(); {
+		time.Sleep(time.Millisecond)
+	}
+	own.node.changePlan(func(p *plan.Plan) { p.Nodes[0].Name = "other" })
+	own.node.answerWith(nil)
+	if answer, err := v1.NewAdmissionServiceClient(line).Reserve(t.Context(), wanted("a")); err == nil {
+		t.Errorf("the other edge has answered %v", answer)
+	}
+}
