@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"headroom/internal/config/routing"
@@ -54,7 +55,7 @@ func OrderOutages(old *plan.Plan, orders []OutageOrder, author string, now unit.
 	if err != nil {
 		return nil, nil, err
 	}
-	list := outageList{all: slices.Clone(old.Outages), inv: inv, parts: routing.PartsOf(inv), author: author, now: max(now, old.RoutedAt)}
+	list := outageList{all: slices.Clone(old.Outages), links: old.Links, inv: inv, parts: routing.PartsOf(inv), author: author, now: max(now, old.RoutedAt)}
 	if old.RoutedAt > now.Add(mostAhead) {
 		list.rewind(now)
 	}
@@ -107,6 +108,7 @@ func Outages(p *plan.Plan) []plan.Outage {
 
 type outageList struct {
 	all    []plan.Outage
+	links  []plan.Link
 	inv    *topology.Inventory
 	parts  routing.Parts
 	author string
@@ -123,22 +125,52 @@ func (l *outageList) rewind(now unit.Time) {
 	l.now = now
 }
 
-func (l *outageList) obey(o OutageOrder) (err error) {
+func (l *outageList) obey(o OutageOrder) error {
 	if len(o.Alarm) > topology.MaxNameBytes {
 		return fmt.Errorf("the name of alarm %.40q has more than the limit of %d bytes", o.Alarm, topology.MaxNameBytes)
 	}
-	if o.Name, err = l.fullName(o); err != nil {
-		return err
+	subjects, err := l.subjects(o)
+	for _, o.Name = range subjects {
+		if o.End {
+			l.end(o)
+		} else {
+			err = cmp.Or(err, l.add(o))
+		}
 	}
-	if !o.End {
-		return l.add(o)
+	return err
+}
+
+// subjects says what an order is about. An alarm goes on using the name that it fired with, although its circuit has been renamed.
+// If another circuit has that name by now, and the alarm has cleared and come back, it may mean either.
+func (l *outageList) subjects(o OutageOrder) (names []string, _ error) {
+	full, err := l.fullName(o)
+	stillFires := false
+	for _, has := range l.all {
+		if o.Alarm != "" && has.Alarm == o.Alarm && has.Name != full && (err != nil || l.wasCalled(has, full)) {
+			names, stillFires = append(names, has.Name), stillFires || has.Until == 0
+		}
 	}
-	l.end(o)
-	return nil
+	switch {
+	case err == nil && (o.End || !stillFires):
+		return append(names, full), nil
+	case len(names) > 0:
+		return names, nil
+	}
+	return nil, err
+}
+
+// wasCalled reports whether an outage's circuit once had a full name. Its links remember that.
+func (l *outageList) wasCalled(o plan.Outage, full string) bool {
+	former, wasCircuit := strings.CutPrefix(full, routing.CircuitPrefix)
+	present, isCircuit := strings.CutPrefix(o.Name, routing.CircuitPrefix)
+	ofFormer := func(link string) bool { return strings.HasPrefix(link, former+"/") }
+	renamed := func(link plan.Link) bool {
+		return strings.HasPrefix(link.Name, present+"/") && slices.ContainsFunc(formerNames(&link), ofFormer)
+	}
+	return wasCircuit && isCircuit && (present == removedName(former, nil) || slices.ContainsFunc(l.links, renamed))
 }
 
 // fullName lets an outage be ended although the inventory no longer has its subject.
-// An alarm goes on using the name that it fired with, although its circuit has been renamed.
 func (l *outageList) fullName(o OutageOrder) (string, error) {
 	if o.Link != "" {
 		return routing.CircuitNameOf(l.inv, o.Link)
@@ -152,11 +184,6 @@ func (l *outageList) fullName(o OutageOrder) (string, error) {
 	full, err := l.parts.FullName(o.Name)
 	if circuit, none := routing.CircuitNameOf(l.inv, o.Name); err != nil && none == nil {
 		err = fmt.Errorf("%q is one direction of a circuit, and an outage is for both; name %q", o.Name, circuit)
-	}
-	if err != nil && o.Alarm != "" {
-		if i := slices.IndexFunc(l.all, func(has plan.Outage) bool { return has.Alarm == o.Alarm }); i >= 0 {
-			return l.all[i].Name, nil
-		}
 	}
 	return full, err
 }

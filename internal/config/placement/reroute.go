@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"headroom/internal/config/routing"
@@ -86,6 +87,7 @@ func (d *draft) newRouter() (*router, error) {
 }
 
 // followRenames gives a circuit's outages its new name. It is the same circuit if it has the same links.
+// A circuit that is given the name of a removed one does not get its outages.
 func (r *router) followRenames() {
 	if len(r.next.Outages) == 0 || slices.Equal(r.old.Inventory, r.next.Inventory) {
 		return
@@ -99,6 +101,7 @@ func (r *router) followRenames() {
 		names[id] = routing.CircuitOf(r.inv, unit.LinkID(i)).ID
 	}
 	ids := linksByName(r.old)
+	maps.DeleteFunc(ids, func(_ string, id unit.LinkID) bool { return !sameLink(r.old.Links[id], r.next.Links[id]) })
 	for _, c := range was.Circuits {
 		for _, end := range c.Ends {
 			if id, known := ids[routing.LinkName(c.ID, was.Sites[end])]; known && names[id] != "" {
@@ -106,10 +109,16 @@ func (r *router) followRenames() {
 			}
 		}
 	}
+	taken := map[string]bool{}
+	for from, to := range renamed {
+		taken[to] = from != to
+	}
 	r.next.Outages = slices.Clone(r.next.Outages)
 	for i, o := range r.next.Outages {
 		if name, stays := renamed[o.Name]; stays {
 			r.next.Outages[i].Name = name
+		} else if _, id := o.Subject(); taken[o.Name] {
+			r.next.Outages[i].Name = routing.CircuitPrefix + removedName(id, nil)
 		}
 		if id, declared := ids[o.Link]; declared {
 			r.next.Outages[i].Link = r.next.Links[id].Name
