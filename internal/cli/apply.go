@@ -117,6 +117,9 @@ func (p *proposal) derive(old *plan.Plan, _ []string) (*plan.Plan, error) {
 	if err := loopback.AssignAddresses(old, next); err != nil {
 		return nil, err
 	}
+	if err := placement.Topology(next).CheckNewPairs(placement.Topology(old)); err != nil {
+		return nil, err
+	}
 	if len(placement.Compare(old, next)) == 0 && placement.SameTopology(old, next) {
 		return old, nil // Only addresses differed, which a local cluster ignores.
 	}

@@ -126,7 +126,7 @@ func checkInput(path string, largest unit.Kbps, memory int64, rate topology.Rese
 	s.Stewards, s.Advised = len(t.Stewards), topology.StewardMachinesFor(len(t.Edges), s.Rate/topology.ReserveRate(len(t.Edges)))
 	s.Neediest, s.Memory, s.spread = needs.Neediest.Name, placement.MiB(needs.Most), spreadAdvice(t)+takeoverAdvice(t)+changeAdvice(needs)
 	s.freeze, s.Trial = freezeAdvice(t), topology.TrialWarning(t.Trial)
-	s.naming = t.CheckNewNames(nil)
+	s.naming = cmp.Or(t.CheckNewNames(nil), t.CheckNewPairs(nil))
 	for _, e := range t.Edges {
 		s.Paths += len(e.Paths)
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 
@@ -35,7 +36,7 @@ A topology with an address off loopback must state trust_disk, for all nodes or 
 			if err != nil {
 				return err
 			}
-			if err := t.CheckNewNames(nil); err != nil {
+			if err := cmp.Or(t.CheckNewNames(nil), t.CheckNewPairs(nil)); err != nil {
 				return err
 			}
 			p := placement.Found(t, nodedir.NewClusterID())
