@@ -15,7 +15,7 @@ import (
 // So a probe asks some edges too, unless the members that needed no recovery share one with every majority.
 //
 // The members' plan may have gone back too, and lack the very edge that knows. So the probe also asks a few other nodes,
-// fetches any later plan that an answer names, and then asks the edges that are new in it.
+// fetches any later plan that an answer names, and then asks the edges that are new in it and the nodes to which it moves the steward.
 //
 // It waits for them only briefly, since a blackout must end without those that stay dark. An edge that
 // it misses stops the steward with its first message.
@@ -82,7 +82,7 @@ func (p *probe) awaitsWitnesses() bool {
 	return p.g.host.plan.Outline || len(p.awaitedWitnesses()) > 0 || p.awaitsJury() || p.awaitsSource()
 }
 
-// callWitnesses puts the question, and puts it again to the edges that a later plan has given the steward.
+// callWitnesses puts the question, and puts it again to the edges and the hosts that a later plan has given the steward.
 func (p *probe) callWitnesses() {
 	h, w := p.g.host, &p.witnesses
 	if cutOff := len(w.silent) > 0 && len(p.live) == 0 && !w.reached; cutOff && h.node(h.Self).StewardMachine {
@@ -101,6 +101,7 @@ func (p *probe) callWitnesses() {
 		called = append(called, h.node(edge).Backups...)
 	}
 	called = called[:min(len(called), mostWitnesses)]
+	called = append(called, p.laterHosts()...)
 	outsider := func(n unit.NodeID) bool { return !slices.Contains(p.g.Voters(), n) }
 	if first && (len(called) > 0 || slices.ContainsFunc(h.informants(), outsider)) { // A member's own answer names no plan.
 		called = slices.Concat(called, p.g.Voters(), h.informants())
@@ -110,6 +111,20 @@ func (p *probe) callWitnesses() {
 		w.silent = slices.DeleteFunc(called, func(n unit.NodeID) bool { return n == h.Self })
 		w.until, p.askAt = h.now.Add(waitForWitnesses), h.now
 	}
+}
+
+// laterHosts lists the nodes to which the steward may have moved since its members' time: its seats, and some hosts that a later plan has added.
+func (p *probe) laterHosts() []unit.NodeID {
+	h := p.g.host
+	seats := h.plan.Stewards[p.g.ID()].Seats
+	known := slices.Clone(p.g.Voters())
+	var added []unit.NodeID
+	if under := p.witnesses.under; under != nil {
+		known = append(known, under.Stewards[p.g.ID()].Seats...)
+		had := under.Hosts()
+		added = slices.DeleteFunc(h.plan.Hosts(), func(n unit.NodeID) bool { _, old := slices.BinarySearch(had, n); return old })
+	}
+	return slices.DeleteFunc(slices.Concat(seats, added[:min(len(added), mostInformants)]), func(n unit.NodeID) bool { return slices.Contains(known, n) })
 }
 
 func (h *Host) otherActive() []unit.NodeID {
