@@ -133,6 +133,7 @@ The [bug stories](bugs/README.md) have an index of their own, and [experiments](
 - [Restarts and clones of a steward's members](cloned-members.md). Keeping Raft safe when a member's machine is cloned.
 - [One cloned or restored member, in a steward of any size](small-stewards.md). The same, for stewards of fewer than five members.
 - [How a steward that has forgotten is found out](forgetful-stewards.md). Edges notice when most of a steward's members have gone back in time.
+- [One plan for each generation of the Arbiter](one-plan-for-a-generation.md). Keeping two refoundings in one second from making two plans of one rank.
 - [Only one machine of a node founds a refounded steward](founding-once.md). Keeping two machines of one node from founding a steward twice. **Partly superseded** by [What the replicas need, and what they could do without](what-the-replicas-need.md). Founding has since been made simpler.
 - [A planned move puts its replicas on trial](planned-moves.md). What happens to a steward's member when its folder is copied to another machine. **Partly superseded** by [A replica judges its own disk](a-replica-judges-its-own-disk.md). The code now calls this setting a replica aside, and judges disks by newer rules.
 - [Three rebooted members on trusted disks](trusted-replicas.md). Why trust in a disk was first denied to a steward's members. **Superseded** by [A replica judges its own disk](a-replica-judges-its-own-disk.md). That decision was reversed.

@@ -65,6 +65,8 @@ type refounding struct {
 	name    string
 	carried *plan.Plan // This plan is newer than any that the node in use can get.
 	dropped []string   // Each names an edge and the links on which it may have admitted, and the carried plan cannot fence it.
+
+	tried unit.Generation // The last order named this one, and nodes promise none twice.
 }
 
 func (a *admin) refound(name string, yes bool) error {
@@ -195,10 +197,24 @@ func (r *refounding) replace(lost unit.Generation) (*plan.Plan, error) {
 		}
 		now := unit.TimeOf(time.Now().Add(ahead))
 		if r.carried != nil && r.carried.Supersedes(old) {
-			return placement.RefoundCarrying(old, r.carried, slices.DeleteFunc(r.carried.Unretired(), answers), now)
+			return r.countOn(placement.RefoundCarrying(old, r.carried, slices.DeleteFunc(r.carried.Unretired(), answers), now))
 		}
-		return placement.Refound(old, r.id, slices.DeleteFunc(old.Unretired(), answers), now)
+		return r.countOn(placement.Refound(old, r.id, slices.DeleteFunc(old.Unretired(), answers), now))
 	})
+}
+
+// countOn gives an order a generation that the command has not tried, if its own is ahead of the date and so would not change by waiting.
+// One that is dated is tried again in the next second, which leaves a rival order the time to take effect.
+func (r *refounding) countOn(next *plan.Plan, err error) (*plan.Plan, error) {
+	if err != nil {
+		return nil, err
+	}
+	s := &next.Stewards[r.id]
+	if int64(s.Generation) > s.FoundedAt.Std().Unix() {
+		s.Generation = max(s.Generation, r.tried+1)
+	}
+	r.tried = s.Generation
+	return next, nil
 }
 
 // clusterAhead is the least correction that makes this machine's clock fit the cluster's. A generation is named for its date, and must outrank

@@ -3,7 +3,11 @@ package cli
 import (
 	"net/http/httptest"
 	"testing"
+	"time"
 
+	"connectrpc.com/connect"
+
+	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -28,5 +32,24 @@ func TestARefoundingThatGoesThroughAnotherEdgeIsANewOrder(t *testing.T) {
 	})
 	if got := e.plan.Stewards[plan.Arbiter].FoundedAt; err != nil || got <= first {
 		t.Errorf("the first order has the date %d and the second %d, and the command gave %v", first, got, err)
+	}
+}
+
+// An earlier refounding by a fast clock has left generations to be counted, and a failed order has used the next one up.
+func TestRefoundCountsPastAGenerationThatIsPromised(t *testing.T) {
+	e, a := newScriptedEdge(t)
+	s := &e.plan.Stewards[plan.Arbiter]
+	s.FoundedAt = unit.TimeOf(time.Now().Add(time.Hour))
+	s.Generation = unit.Generation(s.FoundedAt.Std().Unix())
+	lost, commit := s.Generation, e.propose
+	e.propose = func(next *plan.Plan) error {
+		if next.Rank().Arbiter == lost+1 {
+			return connect.NewError(connect.CodeAborted, nil)
+		}
+		return commit(next)
+	}
+	serveStatus(t, a, scriptedStatus{steward: func() *v1.Steward { return &v1.Steward{Id: s.Name} }})
+	if _, err := (&refounding{admin: a, id: plan.Arbiter}).replace(lost); err != nil || e.plan.Rank().Arbiter != lost+2 {
+		t.Errorf("the generation went from %d to %d, and the command gave %v", lost, e.plan.Rank().Arbiter, err)
 	}
 }

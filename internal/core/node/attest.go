@@ -34,6 +34,9 @@ func (n *Node) Forfeit(steward unit.StewardID, edge unit.NodeID, seen unit.Epoch
 	return stewards.On(g).Forfeit(edge, seen, old)
 }
 
+// PromiseGeneration gives one of the Arbiter's generations to an order that refounds it, and reports false if another has had it.
+func (n *Node) PromiseGeneration(g unit.Generation) bool { return n.host.PromiseGeneration(g) }
+
 // TakeOrder lets this process found the stewards that a plan refounds on this node, once that plan is adopted.
 func (n *Node) TakeOrder(next *plan.Plan) { n.host.TakeOrder(next) }
 

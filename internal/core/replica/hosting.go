@@ -32,6 +32,8 @@ type Hosting struct {
 
 	// Came is what Born was before a witness found the disk out of date. That also befalls a machine which has been replaced, and makes it no newer.
 	Came unit.Time `pb:"7" since:"9"`
+
+	Promised []unit.Generation `pb:"8" since:"9"` // Orders to refound the Arbiter have had these, the latest last.
 }
 
 // Acquaintance is what a node knows of one generation of a steward.
@@ -123,7 +125,7 @@ func (h *Host) writeHosting() {
 		s.dirty, s.written = false, s.written+1
 		saved := s.Hosting
 		if !h.plan.Allows(plan.MendedFeatures) {
-			saved.Came = 0
+			saved.Came, saved.Promised = 0, nil
 		}
 		h.Env.Write(hostingLog, disk.Frame{Base: true, Trim: true, Data: codec.Marshal(&saved)})
 	}

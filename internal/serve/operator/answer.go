@@ -37,6 +37,9 @@ func (s *Service) ServePeer(ctx context.Context, from unit.NodeID, encoded []byt
 func (s *Service) answer(ctx context.Context, q question) (reply, error) {
 	switch q.Topic {
 	case topicLeader, topicBooks, topicLink, topicHolders:
+		if err := s.promise(q); err != nil {
+			return reply{}, err
+		}
 		return s.aboutSteward(q), nil
 	case topicNode:
 		return s.aboutNode(q.Stewards), nil

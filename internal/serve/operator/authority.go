@@ -52,10 +52,13 @@ func (s *Service) withholdToken(to unit.NodeID, q question) (_ question, err err
 	return q, err
 }
 
-// heedQuestion drops an author that the sender has no right to vouch for.
+// heedQuestion drops an author that the sender has no right to vouch for, and a generation that it has no right to ask for.
 func heedQuestion(p *plan.Plan, from unit.NodeID, q *question) {
 	if !isMachine(p, from) {
 		q.Author = ""
+	}
+	if q.Topic == topicLeader && !p.HasAuthority(from) {
+		q.Rank = plan.Rank{}
 	}
 }
 

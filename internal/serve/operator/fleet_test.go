@@ -48,6 +48,7 @@ type fakeNode struct {
 	edge              view.Edge
 	stewards          map[unit.StewardID]view.Steward
 	mayFound          []string
+	promised          []unit.Generation
 	secret            proof.Secret
 	keys              []ledger.EdgeKey
 	debts             ledger.Debts
@@ -131,6 +132,12 @@ func (c fakeCore) Steward(id unit.StewardID, _ bool) (view.Steward, bool) {
 	s, ok := c.stewards[id]
 	s.Links = append([]view.Link(nil), s.Links...)
 	return s, ok
+}
+
+func (c fakeCore) PromiseGeneration(g unit.Generation) bool {
+	taken := slices.Contains(c.promised, g)
+	c.promised = append(c.promised, g)
+	return !taken
 }
 
 func (c fakeCore) TakeOrder(next *plan.Plan) {

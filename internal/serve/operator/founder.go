@@ -36,6 +36,11 @@ func (s *Service) prepareRefoundings(ctx context.Context, current, next *plan.Pl
 			return reason.Refused.Errorf("steward %q has a leader, %q, so it needs no refounding",
 				current.Stewards[id].Name, nodeName(current, leader.from))
 		}
+		if id == plan.Arbiter {
+			if err := s.claimGeneration(ctx, current, next, all); err != nil {
+				return err
+			}
+		}
 		only := &plan.Plan{Stewards: make([]plan.Steward, id+1)}
 		only.Stewards[id] = next.Stewards[id]
 		order := question{Topic: topicFound, Steward: id, Plan: only, Token: tokenOf(ctx)}

@@ -51,6 +51,7 @@ type Core interface {
 	Hosted() []unit.StewardID
 	Steward(id unit.StewardID, holders bool) (view.Steward, bool)
 	Propose(p *planlog.Proposal) error
+	PromiseGeneration(g unit.Generation) bool
 	TakeOrder(next *plan.Plan)
 	EndFences(shown unit.IncarnationID, names []unit.IncarnationID, old disk.Fate) error
 	PermitFenceEnd(steward unit.StewardID, edge unit.NodeID, fences []unit.IncarnationID)

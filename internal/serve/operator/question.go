@@ -64,7 +64,7 @@ type question struct {
 
 	Stewards []unit.StewardID     `pb:"6"`
 	Relayed  *relayed             `pb:"7"`
-	Rank     plan.Rank            `pb:"8"`
+	Rank     plan.Rank            `pb:"8"` // With topicLeader: promise its generation of the Arbiter to this order.
 	Start    string               `pb:"9"`
 	Fences   []unit.IncarnationID `pb:"10"`
 	NoWait   bool                 `pb:"12"`

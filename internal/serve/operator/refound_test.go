@@ -3,12 +3,14 @@ package operator
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 )
 
@@ -46,4 +48,38 @@ func TestFoundersAreToldWhatASurvivingReplicaKnowsOfItsLinks(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Each order reaches every node but the other's machine, and the first has yet to be saved.
+func TestOnlyOneOrderGetsAGenerationOfTheArbiter(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.arbiter.stewards[plan.Arbiter] = view.Steward{}
+		first, second := d.nodes[0], d.nodes[1]
+		order := func(taker, other *fakeNode, at unit.Time) error {
+			taker.dead, other.dead = false, true
+			next := must(placement.Refound(d.plan, plan.Arbiter, []unit.NodeID{other.id}, at))
+			return failure(taker.ProposePlan(d.ctx, &v1.ProposePlanRequest{Change: d.changeTo(next)}))
+		}
+		now := unit.TimeOf(time.Now())
+		d.expect("the first order", codes.OK, order(first, second, now))
+		d.expect("another in that second", codes.Aborted, order(second, first, now+1))
+		d.expect("another in the next", codes.OK, order(second, first, now.Add(time.Second)))
+	})
+}
+
+func TestOneEdgeCannotKeepAGenerationFromAnOrder(t *testing.T) {
+	p := &plan.Plan{MachinesOnly: true, Nodes: []plan.Node{{StewardMachine: true}, {}, {}, {}, {}}}
+	for answers, want := range map[string]bool{"yyyyy": true, "ynyy": true, "yny": false, "ynnyy": false, "nyyyy": false} {
+		var promises Promises
+		for id, answer := range answers {
+			promises.Note(p, unit.NodeID(id), answer == 'y')
+		}
+		if promises.Suffice() != want {
+			t.Errorf("the answers %s suffice: %v", answers, !want)
+		}
+	}
+	q := question{Topic: topicLeader, Rank: plan.Rank{Arbiter: 7}}
+	if heedQuestion(p, 1, &q); q.Rank.Arbiter != 0 {
+		t.Error("an edge can use a generation up")
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -178,6 +179,18 @@ func (t *trial) loneOriginalRuns() bool {
 	return t.loneCloned && !t.calm && t.Originals[0].Booted()
 }
 
+// undoesClonesPlan reports whether the original of such a member has taken the lead back from its clone, while only the clone has
+// saved the newest plan. Nothing in the original's reach then tells it of that plan, so it must lose power before it grants.
+func (t *trial) undoesClonesPlan(original *world.Machine) bool {
+	newest, node := t.Plan(), rig.NodeOn(original)
+	hasSaved := func(id unit.NodeID) bool { return t.nodes[id].plan == newest.Rank() }
+	leadsAgain := func(s unit.StewardID) bool {
+		own, _ := node.Steward(s, false)
+		return own.Leading && own.Term >= t.roster(s).Term
+	}
+	return t.loneCloned && newest.Rank().After(node.Plan().Rank()) && !slices.ContainsFunc(t.Others(original.ID), hasSaved) && slices.ContainsFunc(node.Hosted(), leadsAgain)
+}
+
 // mayLackBar reports whether a power loss could take a machine back so.
 func (t *trial) mayLackBar(m *world.Machine) bool {
 	return t.loneOriginalRuns() && (!m.Running() || m.Disk.Unsynced(disk.LogID{Kind: disk.Hosting}) > 0)
@@ -292,8 +305,14 @@ func (t *trial) outvotedByClones(next *plan.Plan) bool {
 
 // mayRefoundArbiter has the operator start from the newest plan. If a change was under way when
 // the Arbiter was lost, some node may yet turn out to have it, so the operator waits for them all.
-func (t *trial) mayRefoundArbiter() bool {
-	return !t.offered.After(t.Plan().Rank()) || t.calm && t.Now() > t.calmAt+maxStraggle
+// Nobody waits for a rival order of the same generation, unless each reaches only nodes that the other did not, which is a partition.
+func (t *trial) mayRefoundArbiter(next *plan.Plan, inReach []unit.NodeID) bool {
+	askedByRival := func(id unit.NodeID) bool {
+		m := t.Machines[id]
+		return m.Running() && t.Plan().HasAuthority(id) && t.states[m].asked == asking{next.Rank().Arbiter, m, m.Starts}
+	}
+	isRival := t.offered.Arbiter == next.Rank().Arbiter && slices.ContainsFunc(inReach, askedByRival)
+	return !t.offered.After(t.Plan().Rank()) || isRival || t.calm && t.Now() > t.calmAt+maxStraggle
 }
 
 func lonely(p *plan.Plan) bool {

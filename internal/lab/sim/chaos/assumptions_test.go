@@ -2,9 +2,14 @@ package chaos
 
 import (
 	"testing"
+	"time"
 
+	"headroom/internal/config/placement"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -68,4 +73,45 @@ func TestABootMarkShowsOnlyTheReplicasThatItsBootHasHad(t *testing.T) {
 			t.Error("an image with a replica that this boot has never had may be put back")
 		}
 	})
+}
+
+func TestALoneMembersOriginalMayLeadAgainOnlyIfAnEdgeHasSavedItsClonesPlan(t *testing.T) {
+	for _, spreads := range []bool{false, true} {
+		withMachines(t, 1, func(run *trial, edge *world.Machine) {
+			home, _ := run.Plan().Home(edge.ID)
+			original := run.Machines[run.Plan().Hosts()[0]]
+			run.giveNodeAway(original, run.imageOf(original), true)
+			run.loneCloned = true
+			original.Kill()
+			run.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { // An edge that has witnessed a commit of the clone would end the original.
+				switch m.(type) {
+				case *wire.Ping, *wire.Pong, wire.RaftMessage:
+					return false
+				case *wire.NewPlan:
+					return !spreads
+				}
+				return from == original.ID
+			}
+			run.Start(original.ID)
+			run.Run(time.Second)
+			run.propose(placement.Amend(run.Plan(), func(p *plan.Plan) { p.Wait += time.Millisecond }))
+			if run.Run(time.Second); run.Plan().Version != 2 || !original.Booted() {
+				t.Fatalf("the plan has version %d, and the original runs: %v", run.Plan().Version, original.Booted())
+			}
+			run.Machines[original.ID].PowerOff()
+			run.Net.Blocked = nil
+			run.StartOn(original)
+			steered, led := false, false
+			run.Watch = func(m *world.Machine) {
+				run.watch(m)
+				if m == original {
+					own, _ := rig.NodeOn(m).Steward(home, false)
+					steered, led = steered || run.undoesClonesPlan(m), led || own.Leading && own.Term >= run.roster(home).Term
+				}
+			}
+			if run.Run(5 * time.Second); !led || steered == spreads || original.Booted() != spreads {
+				t.Errorf("the plan has spread: %v; the original has led: %v, must lose power: %v, and runs: %v", spreads, led, steered, original.Booted())
+			}
+		})
+	}
 }

@@ -33,6 +33,7 @@ type diskState struct {
 	aloneIn     plan.Rank // the last plan that was offered with this node as a new steward's only founder
 	cloned      bool
 	arbiter     unit.Generation // the latest of which its replica has applied an entry
+	asked       asking
 }
 
 // image is a disk as it once was.

@@ -167,12 +167,39 @@ func (t *trial) keepRefounding(s unit.StewardID, generation unit.Generation) {
 	case err != nil:
 	case s == plan.Arbiter:
 		m := t.anyMachine()
-		inUse := m.Running() && p.Nodes[m.ID].State != plan.Retired && (!carried || t.Node(m.ID).Plan().Rank() == old.Rank())
-		if t.mayRefoundArbiter() && inUse && t.OrderFounders(next) {
-			t.proposeTo(m, next)
+		if m.Running() && p.Nodes[m.ID].State != plan.Retired && (!carried || t.Node(m.ID).Plan().Rank() == old.Rank()) {
+			t.refoundArbiter(m, next, down)
+		}
+		if rival := t.anyMachine(); !carried && rival.Running() && rival != m && t.chance(0.3) { // A second operator cannot reach that machine.
+			down = append(down, m.ID)
+			if next, err = placement.Refound(p, s, down, t.Time()+1); err == nil && p.Nodes[rival.ID].State != plan.Retired {
+				t.refoundArbiter(rival, next, down)
+			}
 		}
 	case t.OrderFounders(next):
 		t.propose(next)
+	}
+}
+
+// asking is the last time that an order asked a machine for a generation of the Arbiter.
+type asking struct {
+	generation unit.Generation
+	machine    *world.Machine
+	process    int
+}
+
+// refoundArbiter gives an order to a machine that reaches all nodes but some.
+func (t *trial) refoundArbiter(m *world.Machine, next *plan.Plan, down []unit.NodeID) {
+	inReach := slices.DeleteFunc(t.runningIn(t.Plan()), func(id unit.NodeID) bool { return id != m.ID && slices.Contains(down, id) })
+	if !t.mayRefoundArbiter(next, inReach) {
+		return
+	}
+	for _, id := range inReach {
+		asked := t.Machines[id]
+		t.states[asked].asked = asking{next.Rank().Arbiter, asked, asked.Starts}
+	}
+	if t.Promise(next, inReach) && t.OrderFounders(next) {
+		t.proposeTo(m, next)
 	}
 }
 

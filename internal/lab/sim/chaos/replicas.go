@@ -105,7 +105,7 @@ func (t *trial) watchOriginal(m *world.Machine) {
 		h.generation, h.index = v.Generation, v.Applied
 		t.harmed[r], t.emptied[r] = h, true
 	}
-	if rig.NodeOn(m).Superseded() != nil && t.chance(0.8) {
+	if t.undoesClonesPlan(m) || rig.NodeOn(m).Superseded() != nil && t.chance(0.8) {
 		t.After(0, m.PowerOff)
 	}
 }

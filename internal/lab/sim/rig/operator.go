@@ -106,6 +106,19 @@ func incarnations(fences []string) (names []unit.IncarnationID) {
 	return names
 }
 
+// Promise asks those of some nodes that are running for a plan's generation of the Arbiter, as the service does before it
+// refounds that steward. It reports whether the order may go on.
+func (c *Cluster) Promise(next *plan.Plan, nodes []unit.NodeID) bool {
+	var promises operator.Promises
+	for _, id := range nodes {
+		if m := c.Machines[id]; m.Running() {
+			promises.Note(c.Plan(), id, NodeOn(m).PromiseGeneration(next.Rank().Arbiter))
+			m.Do(func() {}) // The step saves it.
+		}
+	}
+	return promises.Suffice()
+}
+
 // OrderFounders shows a plan to the founders of each steward that it refounds, as the service does before it proposes one.
 // It reports whether most of them are running.
 func (c *Cluster) OrderFounders(next *plan.Plan) bool {
