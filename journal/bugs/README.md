@@ -122,6 +122,7 @@ A story is listed once, under the subject of its title.
 - [A move showed terms that were never booked](a-move-showed-terms-that-were-never-booked.md)
 - [A move that waited for its turn lost its room](a-waiting-move-lost-its-room.md)
 - [A path that came back had no room for a dead edge](a-path-that-came-back-had-no-room.md)
+- [Outages and alarms went to the wrong circuit](outages-went-to-the-wrong-circuit.md)
 - [A refounding ended an outage](a-refounding-ended-an-outage.md)
 - [A rename without `was` overbooked its fibre](a-rename-without-was-overbooked.md)
 - [A reroute overlooked an edge that had just died](reroute-overlooks-an-edge-that-just-died.md)
@@ -438,6 +439,8 @@ A story is listed once, under the subject of its title.
 
 ## Snapshots, clones and refounding
 
+- [Two refoundings split the fleet between two plans](two-refoundings-split-the-fleet.md)
+- [Members that were put back asked no later machine](old-members-asked-no-later-machine.md)
 - [A clone that had been cut off founded an added steward again](early-clone-founds-again.md)
 - [A closing edge confirmed a declaration that it could not keep](put-back-of-a-closing-edge-is-lost.md)
 - [A cluster of one that was put back granted its link twice (narrowed)](cluster-of-one-is-put-back.md)
@@ -787,6 +790,7 @@ A story is listed once, under the subject of its title.
 
 ## Status and commands
 
+- [A standby's address lost its edge's callers](a-standbys-address-lost-its-callers.md)
 - [A cut-short protection was applied unasked](cut-short-protection-is-applied-unasked.md)
 - [A merge's override in another case was refused](merge-override-in-another-case-is-refused.md)
 - [A proposal that an election had dropped used up a command's patience](a-dropped-proposal-used-up-the-patience.md)
@@ -825,6 +829,7 @@ A story is listed once, under the subject of its title.
 
 ## Tests and checkers
 
+- [Chaos let an original undo a plan that only its clone had](a-clones-plan-that-no-edge-saved.md)
 - [A reservation that an incomplete listing left out was taken for ended](left-out-while-overdue.md)
 - [A fork could keep a port that a test had closed](a-fork-could-keep-a-tests-port.md)
 - [A full link was called leaked](a-full-link-was-called-leaked.md)
