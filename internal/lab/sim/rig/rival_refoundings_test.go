@@ -63,3 +63,25 @@ func TestNoNodePromisesTheGenerationThatItHas(t *testing.T) {
 		}
 	})
 }
+
+// No node is asked by both orders, so each operator's word is false.
+func TestKnownIssueRefoundingsOnBothSidesOfAPartitionLeaveTwoPlans(t *testing.T) {
+	forgetful(t, 5, func(s *stage) {
+		old, now, machines := s.Plan(), s.Time(), s.Plan().Hosts()
+		for _, id := range machines[2:] {
+			s.Machines[id].PowerOff()
+		}
+		sides := [][]unit.NodeID{append([]unit.NodeID{machines[0]}, s.Others(machines...)...), {machines[1]}}
+		s.Cut(sides[0], sides[1])
+		for _, side := range sides {
+			next, err := placement.Refound(old, plan.Arbiter, s.Others(side...), now)
+			if err != nil || !s.Promise(next, side) {
+				s.fatalf("the order is refused: %v", err)
+			}
+			s.Machines[side[0]].Do(func() { _ = s.Node(side[0]).ProposePlan(s.Sign(next)) })
+		}
+		s.Run(time.Second)
+		a, b := s.Node(machines[0]).Plan(), s.Node(machines[1]).Plan()
+		s.knownIssue(a.Rank() == b.Rank() && a.Seal != b.Seal, "two plans have one rank")
+	})
+}
