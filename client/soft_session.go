@@ -124,6 +124,9 @@ func (s *SoftSession) run() {
 			wish = s.played
 		}
 		if err != nil {
+			if s.status.Playing == nil { // The caller may answer the error with another wish, and would do so each time.
+				s.dropUnwished()
+			}
 			s.report(SoftStatus{Err: err})
 			s.dropUnwished()
 		}

@@ -9,6 +9,8 @@
 **Fix.** A session that gives up with nothing playing sends one `Release`, if the last answer showed a reservation with other terms. The edge cannot mend this, since it cannot tell a dark box from one that plays on.
 Releasing after every rejection would be simpler, but would double the calls of a crowd at a full link.
 
-**Cost.** That one call. A reservation that an operator has changed to terms which the box cannot use now ends at once, and not at its expiry.
+At first the `Release` followed the report of the error, unless a new wish had come. A model tester's box tuned again from its callback, and so stayed booked through 3,987 errors. A session with no stream to stop now releases first.
+
+**Cost.** That one call, for which the error waits. A fallback that the callback asks for is then a new reservation. A reservation that an operator has changed to terms which the box cannot use now ends at once, and not at its expiry.
 
 **Test.** `TestARestartedBoxThatIsRefusedLeavesNothingBooked`, for each of the three clients.

@@ -151,6 +151,8 @@ class Session:
                     self._played = None
                 wish = self._played if error else None
             if error:
+                if self._status.playing is None:  # The caller may answer the error with another wish, and would do so each time.
+                    self._drop_unwished()
                 self._report(Status(error=error))
                 self._drop_unwished()
         if self._status.playing is not None or self._status.trying:

@@ -145,6 +145,7 @@ export class Session {
         wish = error && this.#played;
       }
       if (error) {
+        if (!this.#status.playing) await this.#dropUnwished(); // The caller may answer the error with another wish, and would do so each time.
         this.#report({ error });
         await this.#dropUnwished();
       }

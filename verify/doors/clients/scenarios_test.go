@@ -118,11 +118,6 @@ func TestARestartedBoxThatIsRefusedLeavesNothingBooked(t *testing.T) {
 		b := s.box()
 		b.tune("film", 200_000)
 		b.expect("trying", "stopped "+full)
-		for giveUp := time.Now().Add(ttl / 2); time.Now().Before(giveUp); time.Sleep(10 * time.Millisecond) {
-			if _, err := s.north.Get(s.t.Context(), s.settings.ID); err != nil {
-				break
-			}
-		}
 		s.holds("nothing")
 		b.tune("news", 8000)
 		b.expect("trying", "news@8000")
