@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,8 +11,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/serve/access"
 )
 
 func TestAnEdgeOfALargeFleetLeavesTheWorkToAStewardMachine(t *testing.T) {
@@ -36,6 +39,24 @@ func TestAnEdgeOfALargeFleetLeavesTheWorkToAStewardMachine(t *testing.T) {
 		f.cutOff(0).asked.Store(0)
 		if _, err := survey(admin, &v1.GetPlanRequest{Survey: true}); status.Code(err) != codes.Unavailable || edge.asked.Load() > 30 {
 			t.Errorf("without a machine it asks %d nodes, and gives %v", edge.asked.Load(), err)
+		}
+	})
+}
+
+// The node that passes a call on may be a thief's, and have checked nothing.
+func TestARelayedCallNeedsItsMethodsRole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := newFleet(t)
+		for _, m := range v1.AdminService_ServiceDesc.Methods {
+			method := "/" + v1.AdminService_ServiceDesc.ServiceName + "/" + m.MethodName
+			for _, token := range []string{"", "read", "export", "reserve", "operate", "admin"} {
+				// This cannot be decoded, so a call that is let in does nothing.
+				_, err := f.nodes[0].serveRelayed(t.Context(), question{Token: token, Relayed: &relayed{method, []byte{0xff}}})
+				allowed := token == "admin" || token == "operate" && access.Declared(method).Role == plan.RoleOperate
+				if refused := errors.Is(err, ErrNotAdmin); refused == allowed {
+					t.Errorf("%s with the role %q gives %v", method, token, err)
+				}
+			}
 		}
 	})
 }
