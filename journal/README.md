@@ -300,6 +300,7 @@ The [bug stories](bugs/README.md) have an index of their own, and [experiments](
 - [The doors on one disk](doors-on-one-disk.md). Why tests on real processes failed now and then on a quiet machine.
 Chaos is the simulator with random faults, and the audit tests real processes. In a *second reading*, a model that had not written a change checked that its tests were as strict as before. Audits and second readings record one commit each.
 
+- [Trying the fixes of batches, waits, roles and dark boxes](trying-batches-and-roles.md). A tester's four finds, what held, and a second reading of the tests.
 - [Three tests that failed once frames left before their answers](second-reading-of-the-tails-tests.md). A check of three tests that a fix had changed.
 - [Modelling continue or break](continue-or-break-models.md). The Spin models of today's recovery.
 - [Making the model small enough to check](model.md). The first Spin model, of quota.

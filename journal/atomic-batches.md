@@ -54,8 +54,7 @@ So `admit`, `free` and the others now run in a trial as they do outside one. The
 The undoing knows no rule. The book puts back each key as it was, in its old slot, so that a listing or a compaction can go on. Each sum is counted again with the other sign.
 A tombstone is taken off its row, and not merely cancelled, or batches that fail would take memory for which no tenant is charged.
 
-What stays apart is `quota.Trial`, which adds up what the parts need, since the policy is to see one request. It can still differ from the lone calls in two ways, both of which only choose among refusals.
-A later part's error comes before an earlier part's lack of quota. And the `Extend` of a stranded reservation is told that its new link is full, where alone it may be told that quota is on its way.
+What stays apart is `quota.Trial`, which adds up what the parts need, since the policy is to see one request. It [differed from the lone calls in two ways](bugs/a-batch-blamed-the-wrong-part.md), both of which only chose among refusals.
 
 ### Choices that a request can do without
 

@@ -37,6 +37,10 @@ A story is listed once, under the subject of its title.
 - [A half that was cut off hid the leader](a-cut-off-half-hid-the-leader.md)
 - [Routine changes ended sessions on `Ensure`](routine-changes-ended-soft-sessions.md)
 - [A batch's search skipped the part that was in its way](a-batchs-search-skipped-the-part-in-its-way.md)
+- [A batch that stepped down was told that it did not fit](a-batch-that-stepped-down-was-called-full.md)
+- [A batch was refused otherwise than its parts](a-batch-blamed-the-wrong-part.md)
+- [A late renewal reordered a batch](a-late-renewal-reordered-a-batch.md)
+- [The largest atomic batch deposed its leader](the-largest-batch-deposed-its-leader.md)
 - [A box that tried again kept its own id barred](a-box-kept-its-own-id-barred.md)
 - [A carried expiry hid a late copy's extension](a-carried-expiry-hid-an-extension.md)
 - [A dark box kept its old reservation alive](a-dark-box-stayed-booked.md)

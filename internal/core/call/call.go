@@ -108,8 +108,11 @@ func (r *Request) Sees(t unit.Tenant) bool { return r.AllTenants || t == r.Tenan
 // StreamID tells one caller's stream of requests from the others. It is zero for a request that came by itself.
 type StreamID uint64
 
-// MaxTenantWeighings bounds the links and class limits that a listed tenant's atomic batch may weigh, over all its parts and options.
-const MaxTenantWeighings = 8192
+// An atomic batch may weigh so many links and class limits, over all its parts and options, since the edge does nothing else meanwhile.
+const (
+	MaxWeighings       = 1 << 17
+	MaxTenantWeighings = 8192 // This is for a listed tenant.
+)
 
 // MaxUnanswered is the most requests that an edge's API has it hold at a time, those that wait included.
 const MaxUnanswered = 1 << 17

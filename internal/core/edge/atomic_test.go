@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/unit"
@@ -257,4 +258,69 @@ func (c *cluster) compareTwins(limited letting) {
 			c.t.Fatalf("%+v holds %d, and its owner %d", shown, whole, home)
 		}
 	}
+}
+
+func TestABatchThatStepsDownAndLacksOnlyQuotaIsToldSo(t *testing.T) {
+	c := foundCluster(t, letting{ownerLimit: 700 * mbps}.parse(t), 0, 1)
+	home := ownedBy("home")
+	c.must(0, wish(1, "bare", 300*mbps, home))
+	batch := atomically(wish(2, "bare", 0, home, atRates(300*mbps, 50*mbps), hasty), c.reserve("tv", 600*mbps, home, hasty))
+	a := c.expectParts(batch, call.Aborted, call.Rejected)
+	if a.Part(1).Reason != call.QuotaOnItsWay {
+		t.Fatalf("it is told %+v", a.Part(1))
+	}
+	c.Run(a.Part(1).RetryAfter)
+	c.expectRates(batch, 50*mbps, 600*mbps)
+}
+
+func TestAPartThatOverfillsALinkFailsBeforeALaterError(t *testing.T) {
+	c := newCluster(t, network{main: "100Mbps"})
+	c.must(0, c.reserve("bare", 60*mbps))
+	missing := call.Request{Op: call.Get, ID: "missing"}
+	c.expectParts(atomically(c.reserve("bare", 60*mbps), missing), call.Rejected, call.Aborted)
+	c.expectParts(atomically(c.reserve("alt", 600*mbps), missing), call.Aborted, call.NotFound) // It would not help to fetch that.
+}
+
+func TestAStrandedExtendIsToldTheSameInABatchAsAlone(t *testing.T) {
+	c := newCluster(t, network{classes: threeClasses, spare: "100Mbps"})
+	stranded := c.must(0, c.reserve("tv", 40*mbps, inClass("call")))
+	c.fill(1, "alt", 10*mbps)
+	c.Run(3 * time.Second)
+	c.setDown(mainLink, true)
+	renewal, told := about(stranded, call.Extend, lasting(hour)), map[call.Reason]bool{}
+	for range 300 {
+		a := c.askAll(0, atomically(renewal), renewal)
+		if inBatch := a[0].Part(0); inBatch.Reason != a[1].Reason {
+			t.Fatalf("in a batch it is told %+v, and alone %+v", inBatch, a[1])
+		}
+		told[a[1].Reason] = true
+		c.Run(time.Millisecond)
+	}
+	if !told[call.QuotaOnItsWay] {
+		t.Errorf("it was only told %v", told)
+	}
+}
+
+func TestAnAtomicBatchMayWeighOnlySoMuch(t *testing.T) {
+	wide := network{}.parse(t)
+	var links []unit.LinkID
+	for i := range call.MaxLinks {
+		link := wide.Links[0]
+		link.ID = fmt.Sprint("l", i)
+		wide.Links, links = append(wide.Links, link), append(links, unit.LinkID(len(wide.Links)))
+	}
+	wide.Edges[0].Paths = append(slices.Clone(wide.Edges[0].Paths), topology.Path{Name: "wide", Links: links})
+	c := foundCluster(t, wide, 0, 1)
+	batchOf := func(parts int) call.Request {
+		options := slices.Repeat([]call.Option{{Rate: 2 * unit.Gbps}}, call.MaxOptions)
+		options[call.MaxOptions-1].Rate = 1
+		batch := atomically()
+		for range parts {
+			batch.Parts = append(batch.Parts, c.reserve("wide", 0, withOptions(options...)))
+		}
+		return patiently(batch)
+	}
+	const most = call.MaxWeighings / call.MaxLinks / call.MaxOptions
+	c.expect(call.Invalid, batchOf(most+1))
+	c.expect(call.OK, batchOf(most))
 }

@@ -497,3 +497,14 @@ func TestTheHighestSequenceIsKeptLikeAnyOther(t *testing.T) {
 	c.reboot()
 	c.expectOvertaken(wish(highest, "bare", mbps), highest, false)
 }
+
+// An earlier release reads only the id's own tombstone.
+func TestBeforeTheUpgradeIsFinishedAClosedIDIsClosedByItsOwnTombstone(t *testing.T) {
+	c := foundClusterAt(t, plan.MendedFeatures-1, network{}.parse(t), 0, 1)
+	c.atOnce(0, wish(1, "bare", mbps))
+	c.expect(call.OK, switchOff(0))
+	c.Run(call.DeadTime / 2)
+	c.expect(call.OK, switchOff(2))
+	c.Run(call.DeadTime * 3 / 4)
+	c.expect(call.Ended, wish(3, "bare", mbps))
+}

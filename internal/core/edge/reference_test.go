@@ -270,10 +270,8 @@ func (c *refCaller) judge(parts []call.Request, atomic bool, sent unit.Time, a *
 		return r.Op != call.Ensure || r.Sequence != s.sequence || !slices.Contains(optionsOf(&r, refTerms{}), s.refTerms)
 	})
 	last := len(sure.shown) - 1
-	laterFails := sure.outcome == call.Rejected && answerOf(last).Outcome == call.Aborted &&
-		!slices.ContainsFunc(a.Page.Parts[:last], func(part call.Answer) bool { return part.Outcome != call.Aborted }) // A lack of quota is found last.
 	switch {
-	case exact && !laterFails && (answerOf(last).Outcome != sure.outcome || !slices.Equal(got.shown, sure.shown)),
+	case exact && (answerOf(last).Outcome != sure.outcome || !slices.Equal(got.shown, sure.shown)),
 		renews && sure.outcome == call.OK && a.Outcome != call.OK,
 		(a.Outcome == call.OK || !atomic) && got.outcome != a.Outcome:
 		for i, r := range parts {

@@ -63,6 +63,36 @@ func TestAReleaseDoesNotOvertakeItsOwnStream(t *testing.T) {
 	c.uses(0, 0, 0, 0)
 }
 
+func TestALowerSequenceLetsNothingOvertakeAWaitingEnsure(t *testing.T) {
+	onStream := func(r *call.Request) { r.Stream = 1 }
+	late := wish(2, "bare", 2*mbps, hasty)
+	for name, story := range map[string]struct {
+		stream call.StreamID
+		next   []call.Request
+		want   []call.Outcome
+		leaves unit.Kbps
+	}{
+		"its batch's Modify":  {0, []call.Request{{Op: call.Modify, ID: "box", Rate: 8 * mbps, Follows: true}, late}, []call.Outcome{call.OK, call.OK, call.OK}, 8 * mbps},
+		"its stream's Ensure": {1, []call.Request{wish(2, "bare", 2*mbps, hasty, onStream)}, []call.Outcome{call.OK, call.Overtaken}, 600 * mbps},
+		"its stream's batch":  {1, []call.Request{{Op: call.Atomic, Parts: []call.Request{late}, Stream: 1}}, []call.Outcome{call.Rejected, call.Overtaken}, mbps},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, network{})
+			c.atOnce(0, wish(1, "bare", mbps))
+			change := wish(3, "alt", 600*mbps)
+			change.Stream = story.stream
+			for i, a := range c.askAll(0, append([]call.Request{change}, story.next...)...) {
+				if a.Outcome != story.want[i] {
+					t.Errorf("answer %d is %+v", i, a)
+				}
+			}
+			if got := c.get(0, "box"); got.Rate != story.leaves {
+				t.Errorf("it leaves %+v", got)
+			}
+		})
+	}
+}
+
 func TestARevocationEndsItsOwnTokensWaits(t *testing.T) {
 	c := newCluster(t, network{})
 	by := func(token string) func(*call.Request) {

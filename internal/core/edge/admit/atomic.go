@@ -5,6 +5,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/edge/charge"
 	"headroom/internal/core/edge/quota"
+	"headroom/internal/core/edge/routes"
 	"headroom/internal/core/invariant"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
@@ -20,7 +21,7 @@ type batch struct {
 	results []call.Answer // They are set once all parts have succeeded.
 	failed  int           // Otherwise the answer is this part's, or the whole batch's if this is negative.
 	weighed int           // Its parts have weighed so many shares.
-	found   []liveTerms   // Each part found these.
+	found   []foundByPart
 	whole   quota.Weighing
 	search  search
 	yields  bool // The part that failed is an Ensure whose option would have to give way.
@@ -32,6 +33,12 @@ type batch struct {
 	overAllowanceAt int          // and that is the part.
 }
 
+// foundByPart is what it takes to answer for a part once its trial is over.
+type foundByPart struct {
+	liveTerms
+	extends *routes.Route // It extends a reservation that lies there.
+}
+
 // atomic returns OK, or the answer of the part that failed.
 func (d *Desk) atomic(r *call.Request, patient bool) *call.Answer {
 	if len(r.Parts) == 0 {
@@ -39,16 +46,20 @@ func (d *Desk) atomic(r *call.Request, patient bool) *call.Answer {
 	}
 	d.Expect(r.Parts)
 	b := &d.batch
-	b.tookOptional, b.modest = false, false
-	a := d.searchOptions(r, patient)
-	if a.Outcome == call.Rejected && b.tookOptional && !willWait(patient, a) {
-		b.modest = true
-		return d.searchOptions(r, patient)
+	b.tookOptional = false
+	a := d.searchOptions(r, patient, false)
+	if a.Outcome != call.Rejected || !b.tookOptional || willWait(patient, a) {
+		return a
+	}
+	lacksOnlyQuota := worthWaiting(a)
+	if a = d.searchOptions(r, patient, true); lacksOnlyQuota && a.Outcome == call.Rejected && !worthWaiting(a) {
+		return d.searchOptions(r, patient, false) // Those choices made room. The last search is the one that is answered, and has its quota fetched.
 	}
 	return a
 }
 
-func (d *Desk) searchOptions(r *call.Request, patient bool) *call.Answer {
+func (d *Desk) searchOptions(r *call.Request, patient, modest bool) *call.Answer {
+	d.batch.modest = modest
 	d.batch.search.begin(len(r.Parts))
 	for {
 		if a := d.attempt(r, patient); a != nil {
@@ -81,34 +92,54 @@ func (d *Desk) attempt(r *call.Request, patient bool) *call.Answer {
 	case failure.Outcome == call.Unavailable: // That is about the edge, and leaves open what an earlier attempt has done.
 	case b.yields && b.search.next(trial.Part+1, nil, b.weighed), b.search.mayCure(trial.Part, failure) && b.search.next(trial.Part, nil, b.weighed):
 		return nil
+	case d.failsEarlier(trial):
+		return d.rejectWhole(r, trial)
 	default:
 		b.failed = trial.Part
 	}
 	return failure
 }
 
+// failsEarlier reports whether a part before the one that ended a trial lacks quota which no refill will bring.
+func (d *Desk) failsEarlier(trial *charge.Trial) bool {
+	if trial.Part == 0 {
+		return false
+	}
+	d.weighWhole(trial)
+	bar := d.batch.whole.Incurable(d.Clock.Mono())
+	if bar == nil {
+		return false
+	}
+	part, _ := trial.Quota.Blame(d.Clock.Mono(), bar)
+	return part < trial.Part
+}
+
 func (d *Desk) tryParts(r *call.Request, trial *charge.Trial, patient bool) (results []call.Answer, failure *call.Answer) {
 	results, d.batch.weighed, d.batch.found = make([]call.Answer, len(r.Parts)), 0, d.batch.found[:0]
+	whose, most := "an", call.MaxWeighings
+	if r.Tenant != unit.DefaultTenant {
+		whose, most = "a tenant's", call.MaxTenantWeighings
+	}
 	for trial.Part = range r.Parts {
 		spent := d.Pacer.Spent()
-		d.countRelease(r, &r.Parts[trial.Part])
-		d.batch.found = append(d.batch.found, d.liveTerms(&r.Parts[trial.Part]))
+		d.countRelease(&r.Parts[trial.Part])
+		d.batch.found = append(d.batch.found, foundByPart{liveTerms: d.liveTerms(&r.Parts[trial.Part])})
 		a := d.decide(&r.Parts[trial.Part], patient)
 		d.Pacer.Served(spent)
 		if a.Outcome != call.OK {
 			return nil, a
 		}
-		if r.Tenant != unit.DefaultTenant && d.batch.weighed > call.MaxTenantWeighings { // The edge does nothing else meanwhile.
-			return nil, call.Invalidf("a tenant's atomic batch may weigh %d links and class limits, over all its operations and options; send fewer at once", call.MaxTenantWeighings)
+		if d.batch.weighed > most {
+			return nil, call.Invalidf("%s atomic batch may weigh %d links and class limits, over all its operations and options; send fewer at once", whose, most)
 		}
 		results[trial.Part] = *a
 	}
 	return results, nil
 }
 
-// countRelease counts the shares of a part that is a listed tenant's Release. Those of any other are counted as it is weighed.
-func (d *Desk) countRelease(whole, part *call.Request) {
-	if whole.Tenant == unit.DefaultTenant || part.Op != call.Release {
+// countRelease counts the shares of a part that is a Release. Those of any other are counted as it is weighed.
+func (d *Desk) countRelease(part *call.Request) {
+	if part.Op != call.Release {
 		return
 	}
 	if entry, state := d.Book.Find(keyOf(part)); state == book.Live {
@@ -169,7 +200,11 @@ func (d *Desk) rejectWhole(r *call.Request, trial *charge.Trial) *call.Answer {
 	a := w.Refuse(now, trial.Asker, d.Quota.Touch)
 	d.waits.lacking, d.replaced, d.asker = w.Needs, charge.Holding{}, view.Asker{ID: trial.Asker[0]}
 	d.batch.failed, d.refused = trial.Quota.Blame(now, a)
-	return d.withSubject(&r.Parts[d.batch.failed], d.batch.found[d.batch.failed], a)
+	found := d.batch.found[d.batch.failed]
+	if found.extends != nil {
+		a = d.unlessRoomMayCome(a, found.extends)
+	}
+	return d.withSubject(&r.Parts[d.batch.failed], found.liveTerms, a)
 }
 
 // showTrueStanding has the answer of an Ensure that has failed a batch show the id as it is, and not as the trial had it.

@@ -174,12 +174,20 @@ func (d *Desk) extend(r *call.Request, k book.Key) *call.Answer {
 	}
 	c.stays = c.Route.AwaitsRoom(c.Giver(k), c.Rate)
 	lies := c.Route
+	if trial := d.Trial(); trial != nil {
+		d.batch.found[trial.Part].extends = lies
+	}
 	a := d.change(r, k, d.choices[:1], old, true) // With no lesser choice, it is told if its quota is on its way.
-	switch {
-	case a.Reason == call.LinkFull && !neverFits(a) && d.Router.MayGetRoom(d.Clock.Mono(), lies):
-		return &call.Answer{Outcome: call.Rejected, Reason: call.QuotaOnItsWay, Link: a.Link, Class: a.Class, RetryAfter: retryCatchingUp}
-	case a.Outcome == call.OK:
+	if a.Outcome == call.OK {
 		d.Usage.Renewed(usage.Member{Group: c.Group.Key, Span: c.Route.Span, Rate: c.Rate, TTL: until.Sub(now)}, until)
+	}
+	return d.unlessRoomMayCome(a, lies)
+}
+
+// unlessRoomMayCome returns the answer to an extension, except that a link is not called full while lesser classes may yet give way there.
+func (d *Desk) unlessRoomMayCome(a *call.Answer, lies *routes.Route) *call.Answer {
+	if a.Reason == call.LinkFull && !neverFits(a) && d.Router.MayGetRoom(d.Clock.Mono(), lies) {
+		return &call.Answer{Outcome: call.Rejected, Reason: call.QuotaOnItsWay, Link: a.Link, Class: a.Class, RetryAfter: retryCatchingUp}
 	}
 	return a
 }

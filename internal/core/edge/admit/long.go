@@ -32,5 +32,5 @@ func (d *Desk) rejectOverAllowance(r *call.Request, asker book.Key) *call.Answer
 	b := &d.batch
 	d.Quota.AwaitAllowance(&b.whole, asker, b.overAllowance)
 	b.failed, d.waits.lacking, d.replaced, d.refused = b.overAllowanceAt, nil, charge.Holding{}, 0
-	return d.withSubject(&r.Parts[b.failed], b.found[b.failed], b.overAllowance)
+	return d.withSubject(&r.Parts[b.failed], b.found[b.failed].liveTerms, b.overAllowance)
 }

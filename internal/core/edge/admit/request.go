@@ -56,7 +56,7 @@ func (e *expected) takeKey(r *call.Request) book.Key {
 // request has been kept instead, to wait for something other than the disk.
 func (d *Desk) Submit(t call.Ticket, r *call.Request) (kept bool) {
 	defer d.Pacer.Served(d.Pacer.Spent())
-	if r.Follows && d.waits.keepBehind(t, r) {
+	if (r.Follows || d.waits.outrankedInStream(r)) && d.waits.keepBehind(t, r) {
 		return true
 	}
 	d.waits.endBefore(r)

@@ -90,13 +90,14 @@ func (d *Desk) release(r *call.Request, k book.Key) *call.Answer {
 		}
 	}
 	closedUntil, dead := d.Book.DeadUntil(k)
+	closed := dead && known.Sequence == 0 // What has ended with no sequence is dead to all.
 	a := d.end(r, k, &entry, state)
 	switch {
 	case a.Outcome != call.OK, state == book.Live && !means(r, &entry):
-	case r.Sequence == 0:
+	case r.Sequence == 0, closed && !d.Router.Plan.Allows(plan.MendedFeatures): // An earlier release would go by the bar alone.
 		d.Bar(k, r.Tenant, book.Bar{})
 	default:
-		if dead && known.Sequence == 0 { // What has ended with no sequence is dead to all, but a box that tries again must not prolong that.
+		if closed { // A box that tries again must not prolong that.
 			d.KeepClosed(k, r.Tenant, closedUntil)
 		}
 		d.Bar(k, r.Tenant, book.Bar{Sequence: r.Sequence, Last: known.Last})

@@ -148,13 +148,19 @@ func (ws *waits) keepBehind(t call.Ticket, r *call.Request) bool {
 	case earlier == nil:
 		return false
 	case !ws.hasRoom(r):
-		ws.endWaits(r)
+		ws.endAllWaits(idOf(r))
 		return false
 	default:
 		w := ws.addKept(t, r)
 		w.behind, w.retryAt = earlier, unit.Never
 		return true
 	}
+}
+
+// outrankedInStream reports whether a request's own stream has a higher sequence waiting, which it may neither end nor overtake.
+func (ws *waits) outrankedInStream(r *call.Request) bool {
+	return r.Stream != 0 && r.Sequence != 0 && ws.byID[idOf(r)] > 0 &&
+		slices.ContainsFunc(ws.kept, func(w *keptRequest) bool { return w.request.Stream == r.Stream && outranks(&w.request, r) })
 }
 
 // lastBefore returns the last request that waits with the same id and stream, or nil.
@@ -179,7 +185,11 @@ func (ws *waits) endBefore(r *call.Request) {
 	}
 	for o := range operations(r) {
 		ordered := (o.Op == call.Release || r.Op == call.Atomic) && r.Stream != 0 && ws.lastBefore(idOf(o), r.Stream) != nil
-		if (o.Op.Creates() || o.Op == call.Modify || ordered) && !ws.overtaken(o) {
+		switch {
+		case !ordered && !o.Op.Creates() && o.Op != call.Modify, ws.overtaken(o):
+		case ordered:
+			ws.endAllWaits(idOf(o))
+		default:
 			ws.endWaits(o)
 		}
 	}
@@ -271,14 +281,25 @@ func (ws *waits) repeat(w *keptRequest, patient bool) bool {
 }
 
 // endWaits gives all that waits with an operation's id its last decision, in order. An answer to a later change speaks for the earlier
-// attempts too, so none of them may take effect after it. One with a higher sequence is the later, whenever it came, and goes on waiting.
+// attempts too, so none of them may take effect after it. One with a higher sequence is the later, whenever it came. It goes on
+// waiting, and so does whatever is kept behind it.
 func (ws *waits) endWaits(later *call.Request) {
-	id := idOf(later)
+	ws.endWaitsBut(idOf(later), func(w *keptRequest) bool {
+		return outranks(&w.request, later) || w.behind != nil && !w.behind.answered
+	})
+}
+
+// endAllWaits is for an operation that is promised its place after them.
+func (ws *waits) endAllWaits(id ownID) {
+	ws.endWaitsBut(id, func(*keptRequest) bool { return false })
+}
+
+func (ws *waits) endWaitsBut(id ownID, spared func(*keptRequest) bool) {
 	if ws.byID[id] == 0 {
 		return
 	}
 	ws.kept = slices.DeleteFunc(ws.kept, func(w *keptRequest) bool {
-		return names(&w.request, id) && !outranks(&w.request, later) && ws.repeat(w, false)
+		return names(&w.request, id) && !spared(w) && ws.repeat(w, false)
 	})
 }
 
