@@ -179,7 +179,7 @@ func (c *Clock) decide() {
 func (c *Clock) noteAgreement() {
 	for _, s := range c.samples {
 		if c.fresh(s) && s.confirms(c.origin) {
-			c.agreed, c.reckoned = agreement{max(c.agreed.at, s.at), c.origin}, false
+			c.agreed = agreement{max(c.agreed.at, s.at), c.origin}
 		}
 	}
 }

@@ -62,7 +62,6 @@ type Clock struct {
 
 	adopted  bool // Peers have confirmed the origin.
 	borrowed bool // It came from them or from the battery clock, and not from the wall clock.
-	reckoned bool // The battery clock has stood in for them, and none has confirmed it since.
 	trusted  bool
 	leapt    bool // Only a leap of the wall clock, on which no peer has spoken yet, withholds trust.
 

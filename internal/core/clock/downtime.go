@@ -46,10 +46,8 @@ func (c *Clock) Behind() (_ time.Duration, measured bool) {
 	if !c.trusted || s == (span{}) {
 		return 0, false
 	}
-	latest := s.origin.Add(maxDrift.of(s.length))
-	if c.reckoned { // A battery clock that has stood still looks just like a wall clock that is fast.
-		latest = max(latest, c.wall)
-	}
+	// Peers or a battery clock that have stood still look just like a wall clock that is fast.
+	latest := max(s.origin.Add(maxDrift.of(s.length)), c.wall)
 	return max(0, latest.Sub(c.origin)) + MaxLead, true
 }
 
@@ -71,7 +69,7 @@ func (c *Clock) Reckon(limit time.Duration) {
 	if c.wall.Sub(s.origin).Abs() <= Accuracy {
 		c.adoptWall()
 	}
-	c.trusted, c.reckoned, c.lowest, c.agreed = true, true, c.wall, agreement{c.mono.Add(-max(limit, s.length)), s.origin}
+	c.trusted, c.lowest, c.agreed = true, c.wall, agreement{c.mono.Add(-max(limit, s.length)), s.origin}
 	c.tick()
 	c.sightBattery()
 }

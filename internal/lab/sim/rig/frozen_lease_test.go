@@ -31,6 +31,10 @@ func (c *outpost) outlastLeaseAfterAFreeze(freezes int, crashes bool, frozen ...
 		c.film.Rate--
 	}
 	c.reboot(time.Second)
+	c.expectNoLease()
+}
+
+func (c *outpost) expectNoLease() {
 	c.Run(time.Second)
 	c.promise(c.Check.View(c.m).SpendsUntil == 0, check.UnbackedQuota, "the edge spends after its lease")
 	if c.Check.Violation() == nil {
@@ -48,7 +52,7 @@ func (c *outpost) freezeWithItsPeers() {
 	c.outlastLeaseAfterAFreeze(1, false, frozen...)
 }
 
-// No clock in reach has run through the freeze.
+// No clock in reach has run through the freeze, since even the wall clock is still behind after the boot.
 func TestKnownIssueAFreezeOfAnEdgeAndItsPeersLengthensItsLeaseWithoutABatteryClock(t *testing.T) {
 	knownBreach(t, outposts(plan.TrustUnset), check.UnbackedQuota, func(s *stage, peersToo bool) {
 		c := s.outpost()
@@ -60,6 +64,22 @@ func TestKnownIssueAFreezeOfAnEdgeAndItsPeersLengthensItsLeaseWithoutABatteryClo
 		c.Isolate(c.Plan().Hosts())
 		c.After(aloneLease+3*time.Second, heal)
 		c.outlastLeaseAfterAFreeze(1, false, c.m)
+	})
+}
+
+// Only its own wall clock has run through the freeze. Its peers give it their time.
+func TestPeersThatAreFrozenWhileAnEdgeIsOffDoNotLengthenItsLease(t *testing.T) {
+	atOutpost(t, plan.TrustUnset, func(c *outpost) {
+		var peers []*world.Machine
+		for _, id := range c.Others(append(c.Plan().Hosts(), c.id)...) {
+			peers = append(peers, c.Machines[id])
+		}
+		c.Isolate(c.Plan().Hosts())
+		c.m.PowerOff()
+		c.freezeBothClocks(aloneLease, peers...)
+		c.reboot(time.Second)
+		c.within(10*time.Second, "it has the time", func() bool { return c.Check.View(c.m).Clock.Trusted })
+		c.expectNoLease()
 	})
 }
 
