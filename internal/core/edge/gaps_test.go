@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/shelf"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -147,5 +149,45 @@ func TestAWaitingReaderIsNotAnsweredForAnotherTenantsEvents(t *testing.T) {
 	c.Run(100 * tick)
 	if a := answers[0]; a.Outcome != call.OK || len(a.Page.Events) != 1 || a.Page.Events[0].Reservation.ID != own.ID {
 		t.Errorf("the reader gets %+v", a.Page)
+	}
+}
+
+// A surplus volume gives way first, and no stop or retirement waits for it.
+func TestAVolumeThatAFullEdgeEntrustsIsNotSurplus(t *testing.T) {
+	t.Parallel()
+	net := network{edges: 3}.parse(t)
+	net.Tenants = []plan.Tenant{{ID: "loud"}, {ID: "quiet"}}
+	c, space := foundCluster(t, net, littleMemory, 1), &disk.Space{Spare: 100 << 20}
+	c.watchDisk(space)
+	of := func(tenant unit.Tenant) func(*call.Request) {
+		return func(r *call.Request) { r.Tenant, r.Owner = tenant, strings.Repeat("o", call.MaxOwnerBytes) }
+	}
+	standing := []call.Reservation{c.must(0, c.reserve("tv", 1, of("quiet"))), c.must(0, c.reserve("tv", 1, of("loud")))}
+	quiet := 1
+	for round := range 40 {
+		if round == 20 {
+			space.Claimed = space.Spare
+		}
+		for change := range unit.Kbps(500) {
+			c.expect(call.OK, about(standing[min(change, 1)], call.Modify, toRate(2+unit.Kbps(round)+change)))
+		}
+		quiet++
+	}
+	c.Run(5 * time.Second)
+	var needed []wire.Volume
+	logs, _ := volumesOn(c.Machines[1])
+	for _, log := range logs {
+		if _, v, _ := shelf.Stored(c.Machines[1].Disk.Synced(log)); !v.Surplus() {
+			needed = append(needed, v)
+		}
+	}
+	events, _ := c.readPastGaps(call.Request{Tenant: "quiet"})
+	if len(events) != quiet {
+		t.Fatalf("the quiet tenant gets %d of %d events", len(events), quiet)
+	}
+	for _, e := range events[:quiet-5] { // Memory alone has the latest.
+		if !slices.ContainsFunc(needed, func(v wire.Volume) bool { return v.First <= e.Sequence && e.Sequence < v.Next }) {
+			t.Fatalf("a backup has event %d only in a volume that passes for surplus", e.Sequence)
+		}
 	}
 }

@@ -237,10 +237,13 @@ func (s *Shelf) vacate(p place) {
 	s.write(p, nil)
 }
 
+// write guards the edge's own volumes against a dropped sync where its log is guarded, since that drops their events.
 func (s *Shelf) write(p place, stored []byte) {
+	machine := &s.c.Plan.Nodes[cmp.Or(s.c.Machine, s.c.Self)]
+	twice := p.Owner == s.c.Self && machine.TrustDisk == plan.TrustAlways && !machine.SyncsOnce()
 	s.syncedAt = s.StuckSince()
 	s.unsaved[p.slot]++
-	s.c.Env.Write(p.log(), disk.Frame{Base: true, Trim: true, Data: stored})
+	s.c.Env.Write(p.log(), disk.Frame{Base: true, Trim: true, Data: stored, Twice: twice})
 }
 
 // Synced takes the news that so many more writes of a volume are synced.
@@ -293,8 +296,7 @@ func (s *Shelf) Put(v wire.Volume, data []byte) {
 		}
 		return
 	}
-	s.store(r, v, data)
-	s.keepOpen(r.held[beginningOf(v)].label, data)
+	s.keepOpen(s.store(r, v, data), data)
 	for _, p := range r.peers {
 		s.c.Env.Send(p.node, s.catalogue(r, p, []wire.Volume{v}))
 	}
@@ -306,7 +308,8 @@ func (s *Shelf) finished(v wire.Volume, data []byte) wire.Volume {
 	return v
 }
 
-func (s *Shelf) store(r *row, v wire.Volume, data []byte) {
+// store returns the volume's label. If the disk has just filled, the volume may have given way already.
+func (s *Shelf) store(r *row, v wire.Volume, data []byte) label {
 	p, replaces := r.held[beginningOf(v)]
 	if !replaces {
 		p.slot = s.takeSlot()
@@ -316,6 +319,7 @@ func (s *Shelf) store(r *row, v wire.Volume, data []byte) {
 	r.saving = append(r.saving, p)
 	s.file(p)
 	s.tidy()
+	return p.label
 }
 
 func (s *Shelf) takeSlot() (slot uint32) {

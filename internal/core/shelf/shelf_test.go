@@ -7,6 +7,7 @@ import (
 
 	"headroom/internal/core/codec"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/env"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -56,5 +57,44 @@ func BenchmarkOpeningAFullShelf(b *testing.B) {
 		if s := Open(Config{Plan: &plan.Plan{Nodes: make([]plan.Node, 1)}}, logs, 0); len(s.Own()) != count {
 			b.Fatalf("it finds %d volumes", len(s.Own()))
 		}
+	}
+}
+
+// frameCatcher keeps the last frame that is written.
+type frameCatcher struct {
+	env.Env
+	last disk.Frame
+}
+
+func (c *frameCatcher) Write(_ disk.LogID, f disk.Frame) { c.last = f }
+
+func TestAnEdgesVolumeIsWrittenTwiceWhereItsLogHasTwoSyncs(t *testing.T) {
+	for _, c := range []struct {
+		node  plan.Node
+		twice bool
+	}{{plan.Node{}, false}, {plan.Node{TrustDisk: plan.TrustAlways}, true}, {plan.Node{TrustDisk: plan.TrustAlways, TrustSync: true}, false}} {
+		host := new(frameCatcher)
+		Open(Config{Plan: &plan.Plan{Nodes: []plan.Node{c.node}}, Env: host, HasCopy: func(unit.NodeID) bool { return false }}, nil, 0).Put(wire.Volume{First: 1, Next: 2}, []byte("event"))
+		if len(host.last.Data) == 0 || host.last.Twice != c.twice {
+			t.Errorf("with trust_disk %v and trust_sync %v, it writes %+v", c.node.TrustDisk, c.node.TrustSync, host.last)
+		}
+	}
+}
+
+// The disk has just filled, so the volume gives way as it is stored. Its events leave the log all the same.
+func TestAVolumeThatGivesWayAtOnceIsStillLent(t *testing.T) {
+	space, host := disk.Space{Spare: 100 << 20}, new(frameCatcher)
+	s := Open(Config{
+		Plan: &plan.Plan{Nodes: make([]plan.Node, 1)}, Env: host, HasCopy: func(unit.NodeID) bool { return false },
+		Space: func() disk.Space { return space }, LogWants: func() int { return 0 },
+	}, nil, 0)
+	s.Put(wire.Volume{First: 1, Next: 2}, make([]byte, 1000))
+	space.Lacking = 1
+	v, data := wire.Volume{First: 2, Next: 3}, []byte("event")
+	if !s.HasRoom(v, len(data)) {
+		t.Fatal("the volume would be entrusted")
+	}
+	if s.Put(v, data); len(s.Own()) > 0 || s.inMemory(s.rows[0], s.finished(v, data)) == nil {
+		t.Errorf("the shelf has %v, and cannot lend the new volume", s.Own())
 	}
 }

@@ -19,8 +19,13 @@ type holedFS struct {
 	holes map[string][]int // Each file's are given by their offsets.
 }
 
-func (fs holedFS) ReadFile(path string, _ []byte) (content []byte, _ error) {
-	for fs.holes[path] = nil; ; {
+func (fs holedFS) ReadFile(path string, into []byte) ([]byte, error) {
+	delete(fs.holes, path)
+	content, err := fs.fileSystem.ReadFile(path, into)
+	if !errors.Is(err, syscall.EIO) {
+		return content, err
+	}
+	for content = nil; ; {
 		block, err := fs.ReadBlock(path, len(content))
 		if errors.Is(err, syscall.EIO) && len(fs.holes[path]) < mostBadBlocks {
 			fs.holes[path], block, err = append(fs.holes[path], len(content)), zeros[:blockSize], nil

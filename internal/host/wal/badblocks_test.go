@@ -114,3 +114,18 @@ func TestAnUnusedBadBlockDoesNotCostABackupItsCopy(t *testing.T) {
 	}
 	r.must(s.Close())
 }
+
+// Each block of each file is bad in turn, while the log is open. Its writer knows the last piece, so only one of the log's own blocks is missed.
+func TestABadBlockHidesARunningLogOnlyIfItHoldsAPiece(t *testing.T) {
+	r := newRig(t, 1)
+	r.give(3*blockSize, false, false)
+	r.mustSave()
+	s := r.w.current()
+	for at := 0; at < s.size; at += blockSize {
+		r.w.pool.fs = &badBlock{memFS: r.fs, path: s.path, at: at}
+		c, err := r.w.read(0)
+		if used := at >= blockSize && at < s.end; used && (!c.Unread || !errors.Is(err, syscall.EIO)) || !used && (err != nil || !sameFrames(c.Frames, r.given)) {
+			t.Errorf("with a bad block at %d, a log that ends at %d gives %d frames: %v", at, s.end, len(c.Frames), err)
+		}
+	}
+}

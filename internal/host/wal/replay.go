@@ -34,13 +34,10 @@ type replay struct {
 // readRing returns an error that wraps fs.ErrNotExist if there is no journal. A bad block costs nothing while its twin reads.
 func readRing(fsys fileSystem, dir string, blocks int) (*replay, error) {
 	path := ringPath(dir)
-	content, err := fsys.ReadFile(path, nil)
-	if errors.Is(err, syscall.EIO) {
-		holed := holedFS{fsys, map[string][]int{}}
-		content, err = holed.ReadFile(path, nil)
-		if bad := holed.holes[path]; slices.ContainsFunc(bad, func(at int) bool { return slices.Contains(bad, at+blocks*blockSize) }) {
-			err = fmt.Errorf("%s: both copies of a block: %w", path, syscall.EIO)
-		}
+	holed := holedFS{fsys, map[string][]int{}}
+	content, err := holed.ReadFile(path, nil)
+	if bad := holed.holes[path]; slices.ContainsFunc(bad, func(at int) bool { return slices.Contains(bad, at+blocks*blockSize) }) {
+		err = fmt.Errorf("%s: both copies of a block: %w", path, syscall.EIO)
 	}
 	if err != nil {
 		return nil, err

@@ -37,7 +37,7 @@ type volumes struct {
 
 // unsavedVolume is the last of so many writes, which replaces the others.
 type unsavedVolume struct {
-	data   []byte
+	disk.Frame
 	writes int
 }
 
@@ -90,8 +90,8 @@ func (v *volumes) change(f func()) {
 	v.wake.raise()
 }
 
-func (v *volumes) write(n uint32, data []byte) {
-	v.change(func() { v.unsaved[n] = unsavedVolume{data, v.unsaved[n].writes + 1} })
+func (v *volumes) write(n uint32, f disk.Frame) {
+	v.change(func() { v.unsaved[n] = unsavedVolume{f, v.unsaved[n].writes + 1} })
 }
 
 func (v *volumes) read(n uint32) { v.change(func() { v.reads = append(v.reads, n) }) }
@@ -108,7 +108,7 @@ func (v *volumes) run(shared *sharedDisk) {
 
 		for _, n := range reads {
 			if u, waits := unsaved[n]; waits {
-				v.config.Loaded(volumeID(n), asVolume(u.data, nil))
+				v.config.Loaded(volumeID(n), asVolume(u.Data, nil))
 			} else {
 				v.config.Loaded(volumeID(n), asVolume(v.fs.ReadFile(v.path(n), nil)))
 			}
@@ -140,7 +140,7 @@ func (v *volumes) run(shared *sharedDisk) {
 // save syncs the folder once for all. A volume that fails holds up no other, which may be going to make room.
 func (v *volumes) save(unsaved map[uint32]unsavedVolume) (failure error) {
 	for n, u := range unsaved {
-		if err := v.replace(v.path(n), u.data); err != nil {
+		if err := v.replace(v.path(n), u.Data, u.Twice); err != nil {
 			failure = cmp.Or(failure, err)
 			delete(unsaved, n)
 		}
@@ -159,14 +159,14 @@ func (v *volumes) report(n uint32, u unsavedVolume) {
 	if later := v.unsaved[n]; later.writes == u.writes {
 		delete(v.unsaved, n)
 	} else {
-		v.unsaved[n] = unsavedVolume{later.data, later.writes - u.writes}
+		v.unsaved[n] = unsavedVolume{later.Frame, later.writes - u.writes}
 	}
 	v.mu.Unlock()
 	v.config.Saved(volumeID(n), u.writes)
 }
 
-// replace syncs a part at a time, since a larger sync would hold up the edge's own log.
-func (v *volumes) replace(path string, data []byte) error {
+// replace syncs a part at a time, since a larger sync would hold up the edge's own log. A part that is saved twice outlasts one dropped sync.
+func (v *volumes) replace(path string, data []byte, twice bool) error {
 	if !v.made {
 		if err := makeDir(v.fs, v.dir); err != nil {
 			return err
@@ -183,7 +183,10 @@ func (v *volumes) replace(path string, data []byte) error {
 		return err
 	}
 	for at := 0; at < len(data) && err == nil; at += lazySyncBytes {
-		err = f.Save(span{data, 0}.cut(at, at+lazySyncBytes), span{})
+		part := span{data, 0}.cut(at, at+lazySyncBytes)
+		if err = f.Save(part, span{}); err == nil && twice {
+			err = f.Save(part, span{})
+		}
 	}
 	if err = errors.Join(err, f.Close()); err != nil {
 		return errors.Join(err, v.fs.RemoveAll(unfinished))

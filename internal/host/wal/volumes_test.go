@@ -168,3 +168,36 @@ func BenchmarkOpenVolumes(b *testing.B) {
 		}
 	}
 }
+
+func TestAVolumeThatIsWrittenTwiceOutlastsOneDroppedSync(t *testing.T) {
+	f := volumeOf('a')
+	f.Twice = true
+	for dropped, syncs := 1, 1; dropped <= syncs; dropped++ {
+		fs := newMemFS(1)
+		u := openAs(t, fs, "log")
+		var volume *inode
+		fs.mu.Lock()
+		syncs = 0
+		fs.onPut = func(n *inode, s span) {
+			if bytes.HasPrefix(s.data, []byte("aaaa")) {
+				volume = n
+			}
+		}
+		fs.fault = func(_ int, name string) error {
+			if name == "sync" && volume != nil && len(volume.dirty) > 0 {
+				if syncs++; syncs == dropped {
+					clear(volume.dirty)
+					volume.disk = append(volume.disk, make([]byte, len(volume.cache)-len(volume.disk))...)
+				}
+			}
+			return nil
+		}
+		fs.mu.Unlock()
+		u.Write(volumeID(0), f)
+		u.await(1)
+		u.mustClose(t)
+		if syncs == 0 || !bytes.Equal(volume.disk, f.Data) {
+			t.Errorf("without sync %d of %d, the disk lacks a part of the volume", dropped, syncs)
+		}
+	}
+}

@@ -1,7 +1,9 @@
 package wal
 
 import (
+	"fmt"
 	"slices"
+	"syscall"
 
 	"headroom/internal/core/disk"
 )
@@ -14,8 +16,10 @@ type index struct {
 	reader *reader
 }
 
+// makeIndex passes over bad blocks. The writer knows the last piece, so it notices if one of them held any.
 func (w *writer) makeIndex() (*index, disk.Contents, error) {
-	x, h := &index{reader: &reader{fs: w.pool.fs}}, newHistory()
+	fs := holedFS{w.pool.fs, map[string][]int{}}
+	x, h := &index{reader: &reader{fs: fs}}, newHistory()
 	for _, s := range w.live[:w.savedLive] {
 		content, err := x.reader.segment(s)
 		if err != nil {
@@ -24,6 +28,9 @@ func (w *writer) makeIndex() (*index, disk.Contents, error) {
 		h.add(s, content)
 	}
 	chain, err := h.chainTo(w.saved.tip)
+	if err != nil && len(fs.holes) > 0 {
+		return nil, disk.Contents{Damaged: true, Unread: true}, fmt.Errorf("%s has a bad block: %w", w.pool.dir, syscall.EIO)
+	}
 	if err != nil {
 		sound, unread := x.reader.frames(h.soundChain())
 		return nil, disk.Contents{Damaged: true, Unread: unread != nil, Salvaged: sound}, err

@@ -136,7 +136,7 @@ func (a *Archive) Flush(now unit.Mono) unit.Mono {
 	if lacksRoom {
 		a.fullAt = min(a.fullAt, now)
 		a.finish(&a.whole)
-		a.shelf.Entrust(a.whole.Volume, a.whole.data)
+		a.shelf.Entrust(a.forPeers(), a.whole.data)
 	}
 	h.unshelvable = now >= a.patienceEnd()
 	h.HoldsLog = a.behind(now, a.synced, callerEighths)
@@ -192,7 +192,14 @@ func (a *Archive) filled() bool {
 
 // lacksRoom reports whether they must stay in memory, until the disk has room for the smaller, or a peer has their events.
 func (a *Archive) lacksRoom() bool {
-	return a.filled() && !a.fitsDisk() && !a.shelf.BackedUp(a.whole.Volume)
+	return a.filled() && !a.fitsDisk() && !a.shelf.BackedUp(a.forPeers())
+}
+
+// forPeers is the whole draft as they are offered it. They get no abridgement, so it must not pass for surplus.
+func (a *Archive) forPeers() wire.Volume {
+	v := a.whole.Volume
+	v.Flooders = ""
+	return v
 }
 
 func (a *Archive) fitsDisk() bool {
@@ -222,6 +229,9 @@ func (a *Archive) step(now unit.Mono) {
 func (a *Archive) aim(now unit.Mono) {
 	h := a.history
 	flooders := a.floods.judge(now, a.shelf.Room(), 2*min(volumeBytes, h.Room/4)) // It looks only once for each volume.
+	if h.entrusting {
+		flooders = ""
+	}
 	if d := &a.whole; flooders != d.Flooders || !d.Packed || h.Cursor(d.Next).Stream != d.Stream {
 		a.begin(flooders)
 	}
@@ -247,7 +257,9 @@ func (a *Archive) take() {
 }
 
 func (a *Archive) shelve() {
-	a.history.entrusting = !a.fitsDisk()
+	if a.history.entrusting = !a.fitsDisk(); a.history.entrusting {
+		a.whole.Volume = a.forPeers()
+	}
 	a.put(&a.whole)
 	if a.whole.Flooders != "" {
 		a.put(&a.abridged)
