@@ -2,6 +2,7 @@ package clock
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"headroom/internal/core/unit"
@@ -28,10 +29,12 @@ type knownLead struct {
 	lead time.Duration
 }
 
-// closestLead is the lesser of Lead, and what the last known lead can have grown to.
+// closestLead is the lesser of Lead, and what the last known lead can have grown to, unless a reply shows that to be too little.
 func (c *Clock) closestLead() time.Duration {
 	k, own, lead := &c.count.past.known, c.now-unit.Time(c.mono), c.Lead()
-	if grown := k.lead + max(0, own.Sub(k.origin)) + maxDrift.of(c.mono.Sub(k.at)); k.lead != 0 && grown < lead {
+	grown := k.lead + max(0, own.Sub(k.origin)) + maxDrift.of(c.mono.Sub(k.at))
+	belies := func(s sample) bool { return c.fresh(s) && s.wall != 0 && own.Sub(s.wall)-s.margin+Accuracy > grown }
+	if k.lead != 0 && grown < lead && !slices.ContainsFunc(c.samples, belies) {
 		return grown
 	}
 	*k = knownLead{agreement{c.mono, own}, lead}

@@ -11,8 +11,7 @@ import (
 // This file has a node fetch the volumes that a peer has offered, and lend its own.
 
 const (
-	maxTries       = 5
-	maxBorrowTries = 3 // These take 7 s. A reader may lose later events if it waits long for earlier ones.
+	maxTries = 5
 
 	// One piece is on its way at a time, and the log's frames wait behind it. So pieces grow only while they come within
 	// queueTime of the quickest. If one is slow to come, the line gets as long again for other traffic.
@@ -21,12 +20,23 @@ const (
 	slowPiece  = 250 * time.Millisecond
 )
 
+// borrowPatience has the last question go out once expectFor is over. A reader may lose later events if it waits long for earlier ones.
+var borrowPatience = [maxTries]time.Duration{time.Second, 2 * time.Second, 4 * time.Second, 3 * time.Second, 2 * time.Second}
+
 type transfer struct {
 	volume         wire.Volume
 	data           []byte
 	tries          int
 	askedAt, askAt unit.Mono
 	borrowed       bool // It is for a reader, and not for the disk.
+}
+
+// patience is how long the answer to the next question may take.
+func (t *transfer) patience() time.Duration {
+	if t.borrowed {
+		return borrowPatience[t.tries]
+	}
+	return firstPatience << t.tries
 }
 
 // line is how long a piece the way from a peer takes without making a queue.
@@ -88,7 +98,7 @@ func (s *Shelf) fetch(r *row, p *peer) unit.Mono {
 	case t == nil:
 		return unit.Never
 	case s.now < t.askAt:
-	case t.borrowed && t.tries == maxBorrowTries:
+	case t.borrowed && t.tries == maxTries:
 		p.fetching, p.overflow.silent, p.line = nil, true, line{}
 		p.inquireBy(s.now)
 		return s.now
@@ -102,7 +112,7 @@ func (s *Shelf) fetch(r *row, p *peer) unit.Mono {
 			ask.Extra = p.line.extra
 		}
 		s.c.Env.Send(p.node, ask)
-		t.askedAt, t.askAt, t.tries = s.now, s.now.Add(firstPatience<<t.tries), t.tries+1
+		t.askedAt, t.askAt, t.tries = s.now, s.now.Add(t.patience()), t.tries+1
 	}
 	return t.askAt
 }

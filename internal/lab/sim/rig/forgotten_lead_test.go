@@ -8,17 +8,23 @@ import (
 	"headroom/internal/lab/sim/check"
 )
 
+const slightLead = 150 * time.Millisecond
+
 // stepAllAfterALead has the holder state an expiry by a clock that is a little fast, and then sets every clock to one later time.
 func (s *stage) stepAllAfterALead(step time.Duration) {
-	const lead, ttl = 150 * time.Millisecond, 20 * time.Second
 	s.Machines[holder].PowerOff()
-	s.Machines[holder].Clock.Step = lead
+	s.Machines[holder].Clock.Step = slightLead
 	s.Start(holder)
 	s.within(10*time.Second, "the holder is ready", s.ready(holder))
+	s.stepAllAfterAnAdmit(step)
+}
+
+func (s *stage) stepAllAfterAnAdmit(step time.Duration) {
+	const ttl = 20 * time.Second
 	r := s.request("out", unit.Mbps, ttl)
 	s.obtain(2*time.Second, "an admit", holder, r)
 	expires := s.ask(holder, r).Reservation.Expires
-	if ahead := expires.Sub(s.Time()) - ttl; ahead < lead/2 {
+	if ahead := expires.Sub(s.Time()) - ttl; ahead < slightLead/2 {
 		s.fatalf("the expiry is only %v ahead", ahead)
 	}
 	for _, m := range s.Machines {
@@ -49,4 +55,19 @@ func TestClocksThatAllJoinAFastOneEndNothingEarly(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The small lead that the edge knew of while all were fast does not outlast replies that show a greater one.
+func TestClocksThatJoinAFastOneASecondTimeEndNothingEarly(t *testing.T) {
+	scriptOn(t, withOneMachine, 2, func(s *stage) {
+		for _, m := range s.Machines {
+			m.Clock.Step = slightLead
+		}
+		s.Run(10 * time.Second)
+		for _, id := range s.Others(holder) {
+			s.Machines[id].Clock.Step = 0
+		}
+		s.Run(10 * time.Second)
+		s.stepAllAfterAnAdmit(slightLead)
+	})
 }

@@ -161,6 +161,17 @@ func TestAStandbyThatStopsWithEventsThatItsLeaderLacksSaysSo(t *testing.T) {
 	}
 }
 
+func TestAReaderWaitsTenSecondsForPeersThatAreSilent(t *testing.T) {
+	besideAFullLeader(t, func(c *couple, fill func()) {
+		made := c.makeEvents(pairedEdge, c.kept[0])
+		fill()
+		c.Run(10 * time.Second)
+		c.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { return is[*wire.Piece](m) || is[*wire.Catalogue](m) }
+		c.After(9900*time.Millisecond, func() { c.Net.Blocked = nil })
+		c.expectEveryEvent(pairedEdge, made)
+	})
+}
+
 func TestAReaderGetsPastTheEventsOfPeersThatStaySilent(t *testing.T) {
 	besideAFullLeader(t, func(c *couple, fill func()) {
 		made := c.makeEvents(pairedEdge, c.kept[0])
