@@ -18,7 +18,7 @@ Model testers lost confirmed events in five ways on 0.9.0, each while a running 
 - **Lend the volume to the reader, in memory (chosen).** The shelf already knew which volumes each peer has beyond its own, for `retire` and for a stop. A reader now searches those too, and the usual transfer brings one into the cache of six. No message is new, so 0.9.0 lends as well.
 
 A peer's list is only its word. So a borrowed volume is never passed over by its label, and is checked like a fetched one before any of it is shown.
-The standby is asked first. Another peer is asked after each second of silence, and the reader is told of a gap when all have been silent for 7 s.
+The standby is asked first. Another peer is asked after each second of silence, and the reader is told of a gap when all have been silent for [12 s](bugs/a-reader-waited-too-briefly-for-a-lender.md).
 
 ## Volumes that have no room
 
@@ -46,7 +46,20 @@ I ran 800 seeds in which every edge has little memory and disks lose their spare
 - **A takeover on a full disk dropped 189 renewals' events.** A restart does the same, and it is the last point below.
 - **A follower got `UNKNOWN_CURSOR` after a blackout and one lost disk.** In the simulator that takes a reader of an event which a run made before home had checked it in, and which then went with the disk. Such a run names its events anew, and no copy had the name. The reader began again at the oldest event, and was told of the lost tail, so nothing was lost or wrong. The manual had said that this takes two disks.
 
+## Renewals in volumes
+
+A restart on a full disk loses the events of the latest renewals. A tester tried the plain fix in the simulator: a volume keeps its renewals if it is made because the log has no room for them.
+
+| Story | Before | With that |
+| --- | --- | --- |
+| The disk fills, and 12,000 renewals and a crash follow. Renewals kept, of 12,500 | 1,000 | 12,500 |
+| The same, after 40,000 renewals on a disk with room. Renewals kept, of 52,500 | 0 | 8,500 |
+| The disk fills, and 400,000 renewals follow, with a `copy_size` of 2 MiB. Other events kept, of 4,001 | 4,001 | 0 |
+
+It was undone. It cannot recall the renewals that earlier volumes have passed over, and it trades admits and ends, which are billed, for renewals that later ones replace.
+A fix needs a new kind of volume that holds only renewals, gives way before any other, and is merged with the rest when read. That changes the format, and was not built.
+
 ## What is left
 
 - Volumes that a run made alone below feature version 9 still have no proof.
-- A log that has no room gives up its renewals, which no volume holds. Keeping those in volumes would let them displace admits. Handing the lead over sooner needs a standby to say how much room it has, or two small disks would pass the lead to and fro.
+- A log that has no room gives up its renewals, which no volume holds. Keeping those in volumes [displaced admits](#renewals-in-volumes). Handing the lead over sooner needs a standby to say how much room it has, or two small disks would pass the lead to and fro.

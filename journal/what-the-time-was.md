@@ -26,6 +26,15 @@ It is capped at 250 ms. Two sure peers that are an hour slow raise the bound to 
 
 A loss under 100 ms wears off at 500 ppm, or a battery clock that is slightly fast would shorten every lease. The 250 ms that a rebooted edge takes off its lease cover that.
 
+## Frozen peers
+
+That fix left an edge without `trust_rtc`, whose downtime is measured by peers that were frozen. A tester showed on real processes that the edge need not even be frozen with them. It can be off meanwhile, and boot with a wall clock that is right.
+
+- **Read the battery clock without `trust_rtc`, only to shorten leases.** It tells a freeze from a wall clock that is merely fast. But every trusted edge would poll it, each start would have to wait up to a second for a reading, and most machines set that clock. It was not built.
+- **Count the wall clock (chosen).** A boot sets it from the battery clock or the hypervisor, so it has the same news at once. A time from the battery clock had that rule already, and the fix removes the condition and its flag.
+
+Frozen peers and a fast wall clock look alike, so the lease is shorter in both.
+
 ## What it cost
 
 A reserve and its release took 4.2, 3.8 and 3.4 µs before, and 3.5, 3.7 and 3.5 µs after, in `BenchmarkReserve` on a busy machine. That shows no difference.
@@ -34,4 +43,4 @@ The checker had let any steward reclaim early by the whole step of some fast clo
 
 ## What is left
 
-Without `trust_rtc`, an edge may be frozen together with the peer that later measures its downtime, while neither hears any other node. No clock in reach has then run through the freeze.
+Without `trust_rtc`, the peers that measure a downtime may have been frozen while they heard no other node, and the edge may boot with a wall clock that is as far behind. No clock that the edge reads has then run through the freeze.

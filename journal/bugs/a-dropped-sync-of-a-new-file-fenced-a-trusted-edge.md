@@ -10,7 +10,7 @@
 
 **Rejected.** A start could pass over a segment that is all zeros. But a segment whose records were lost with it looks the same.
 
-**Cost.** One more sync for each new segment, stamp or replaced file. None is on a request's path. A volume of older events still has one sync, since it has a checksum, and the backups have it too.
+**Cost.** One more sync for each new segment, stamp or replaced file. None is on a request's path. A volume of older events was left with one sync, which [was wrong](a-dropped-sync-lost-a-volume.md).
 
 On a quiet machine, seven runs by turns before and after this change alone gave these medians and ranges:
 
