@@ -46,4 +46,4 @@ These were only read, except the last.
 - If a flood's abridged volume fits the disk and its whole one does not, the whole one is offered to no peer.
 - A full edge cannot pass volumes from a former backup to a new one.
 - A bad block in a volume costs the whole volume where no peer has it. One in a log that was set aside as damaged stops its salvage.
-- A leader whose disk filled 4 s after its site was cut stood down, and the pair answered nothing. With 10 s between the two it went on.
+- A leader whose disk filled 2 s after its site was cut stood down, and the pair answered nothing. With 8 s between the two it went on.
