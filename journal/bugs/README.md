@@ -234,6 +234,7 @@ A story is listed once, under the subject of its title.
 
 ## Backups and their copies
 
+- [An unused bad block hid a running backup's copy](an-unused-bad-block-hid-a-running-backups-copy.md)
 - [`--keep-restored` passed while only former backups had the log](former-backups-unread.md)
 - [`retire` overlooked the copies of a pair](retire-overlooked-the-copies-of-a-pair.md)
 - [`retire` took one unanswered question for a death](retire-forgets-last-copy.md)
@@ -506,6 +507,7 @@ A story is listed once, under the subject of its title.
 - [A clock that came back from the far future stopped the log](a-clock-back-from-the-far-future-stopped-the-log.md)
 - [A deadline that a fast leader had set was not renewed](a-fast-leaders-deadline-was-not-renewed.md)
 - [A freeze and a power loss lengthened a lease](a-freeze-lengthened-a-lease.md)
+- [A lead that was out of date freed room early](a-stale-lead-freed-room-early.md)
 - [A neighbour's slow reply passed for time gained](a-neighbours-slow-reply-passed-for-time-gained.md)
 - [A peer that had just been ahead could not show a freeze](a-peer-that-was-ahead-hid-a-freeze.md)
 - [A process that took a second log freed room early](a-second-log-freed-room-early.md)
@@ -523,6 +525,7 @@ A story is listed once, under the subject of its title.
 - [One reset clock deadlocks a blackout](one-reset-clock-deadlocks-a-blackout.md)
 - [One slow pong delayed every expiry for seconds](a-slow-pong-delayed-expiries.md)
 - [Only machines wrong clock ends all sessions](only-machines-wrong-clock-ends-all-sessions.md)
+- [Peers that were frozen lengthened a lease](frozen-peers-lengthened-a-lease.md)
 - [`refound` and `Forfeit` went by one machine's wall clock](orders-go-by-a-wall-clock.md)
 - [Room was freed before its stated expiry](room-was-freed-before-its-stated-expiry.md)
 - [Two fast clocks of three ended reservations early](two-fast-clocks-ended-reservations-early.md)
@@ -547,12 +550,15 @@ A story is listed once, under the subject of its title.
 - [A power loss made readers skip saved events](events-skipped-after-power-loss.md)
 - [A power loss with a steward away made readers skip saved events](events-skipped-with-a-steward-away.md)
 - [A raise moved a reservation with no `KIND_MOVED`](a-raise-moved-without-an-event.md)
+- [A reader waited too briefly for a lender](a-reader-waited-too-briefly-for-a-lender.md)
 - [A recalled allowance dropped events, although both backups had been given space](a-recalled-allowance-dropped-events.md)
 - [A restart on a full disk lost events](a-restart-on-a-full-disk-lost-events.md)
 - [A stop overlooked another edge's unreadable volume](a-stop-overlooked-anothers-unreadable-volume.md)
+- [A volume that gave way at once reached no backup](a-volume-that-gave-way-at-once-was-not-lent.md)
 - [A watch waited for ever at another edge's address](a-watch-waits-at-the-wrong-edge.md)
 - [After a doubt, a reader's way back led past events that the edge had](list-leads-past-unread-events.md)
 - [An edge with a reused id undid its predecessor's events](reused-edge-id-undid-its-predecessors-events.md)
+- [An entrusted volume passed for surplus](an-entrusted-volume-passed-for-surplus.md)
 - [An unread volume was called gone](an-unread-volume-was-called-gone.md)
 - [Backups that read as caught up lacked events](caught-up-backups-lacked-events.md)
 - [Events misstated which reservations were unconfirmed](events-never-said-unconfirmed.md)
@@ -565,6 +571,7 @@ A story is listed once, under the subject of its title.
 - [Many restarts hid older events](many-restarts-hid-older-events.md)
 - [New disks in turn lost older events](new-disks-in-turn-lost-older-events.md)
 - [New events cannot be read with a steward and a backup away (open)](new-events-wait-for-witnesses.md)
+- [One dropped sync lost a volume](a-dropped-sync-lost-a-volume.md)
 - [Other callers' stalled watchers ended a client's sessions](slow-watchers-end-sessions.md)
 - [Other watchers' small pages made a watcher lose events](small-pages-drag-watcher.md)
 - [`retire` took the last copy of older events](retire-took-the-last-events.md)
