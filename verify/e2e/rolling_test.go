@@ -317,7 +317,7 @@ func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
 	if out := f.command(binary, "finish-upgrade"); !strings.Contains(out, fmt.Sprint("version is ", plan.SupportedFeatures)) {
 		t.Errorf("finish-upgrade says: %s", out)
 	}
-	f.refuses("release", base, "token", "revoke", "by-the-base")
+	f.refuses(fmt.Sprint("the cluster runs at feature version ", plan.SupportedFeatures), base, "token", "revoke", "by-the-base")
 	laptop.refuses("release", base, "apply", writeFile(t, f.topology), "--yes")
 	laptop.refuses("release", base, "token", "revoke", "by-the-base")
 	f.expectNoWayBack(base, syscall.SIGTERM)
