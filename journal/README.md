@@ -269,6 +269,7 @@ The [bug stories](bugs/README.md) have an index of their own, and [experiments](
 - [The cluster knows its outages](outages.md). The cluster routes around cuts by itself.
 - [Room for a silent edge's detour](a-silent-edges-detour.md). Counting a dead edge's traffic on the links that it has moved to.
 - [Room for traffic that has moved](room-for-moved-traffic.md). Keeping it until an edge has left nothing behind, and not only until it has heard.
+- [Trying the room for moved traffic](trying-room-for-moved-traffic.md). A tester's attacks on that, on the end of outages and on `attest all`, and a second reading of the changed tests.
 - [Outlooks: turns after a cut, and room ahead of a planned one](outlooks.md). Edges tell each other, through the steward, what they have yet to move.
 - [Renaming, removing and forgetting links](renaming-links.md). Why a rename once overbooked a fibre, and what prevents it.
 

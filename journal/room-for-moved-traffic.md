@@ -66,7 +66,7 @@ The first 1,600 fresh seeds had no such failure, but about 750 more with an inve
 | --- | --- |
 | A bar was lifted once a move had asked for its room, and not once it held that. Others spent the slack that was being recalled for it. The model had this right, and the code did not. | Fixed, which left 13 of 500. `TestWhatAMoveHasAskedForIsKeptUntilItHoldsIt` has the rule, since a story for the race passed without the fix. |
 | [A slow edge booked a route that had no copy.](bugs/a-slow-edge-booked-a-route-that-had-no-copy.md) | Fixed. |
-| An edge was granted more between the reading of the books and the commit. | It is a known issue. The checker leaves out what such an edge then admits under its old plan. |
+| An edge was granted more between the reading of the books and the commit. | [Fixed later](bugs/a-grant-just-before-a-reroute-had-no-room.md). Until then the checker left out what such an edge admitted under its old plan. |
 
 Paths with `protect` lists are judged only by the stories and by the older staged cut. One story takes twelve random steps of cuts, repairs, deaths, lost disks and elections, and held in 300 seeds. 0.9.0 fails 4 of its first 20.
 
@@ -74,5 +74,4 @@ Paths with `protect` lists are judged only by the stories and by the older stage
 
 - Quota from before a change can be spent until the steward's recall arrives.
 - A `link-down` is committed by the cut link's steward, and the protection's steward hears of it from the edge, or after 0.3 s from the plan.
-- An edge can be granted more between the reading of its books and the commit. The next look at the books corrects its copy within 5 s.
 - A reroute still calls a nearly full link full for a round trip, and two reservations that each need the other's room still do not change places.

@@ -10,6 +10,6 @@
 
 **Cost.** An edge with an old plan is refused on its old links once its slack is spent.
 
-**What stays.** The books are read before the reroute is committed. What an edge is granted between the two has no room until the edge has counted, or the books are read again, within 5 s. A fix would have the old links' stewards promise to grant no more, which puts a commit at each of them before every reroute. That was not tried.
+**What stayed.** [A grant just before the reroute](a-grant-just-before-a-reroute-had-no-room.md) was fixed later.
 
-**Tests.** `TestAnEdgeWithAnOldPlanGetsNoMoreOfARouteThatItsPathHasLeft`. `TestKnownIssueAGrantJustBeforeARerouteHasNoRoomUntilTheBooksAreReadAgain` shows the rest.
+**Test.** `TestAnEdgeWithAnOldPlanGetsNoMoreOfARouteThatItsPathHasLeft`.

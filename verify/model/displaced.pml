@@ -14,6 +14,8 @@ byte moved, slack; /* its use and its unused quota of P */
 bool follows;
 
 byte copy = 2; /* in the plan */
+bool adopted; /* L's steward has the plan, and grants no more. */
+bool mayRise = true; /* The copy was read before that. */
 
 bool counted; /* P's leader has the edge's count under this plan. */
 byte displaced, fenced; /* It said this. */
@@ -32,6 +34,11 @@ bool overbooked, arrived;
 #define BAR barred
 #endif
 #define KEPT (counted -> fenced + (barred -> 0 : displaced) : copy)
+#ifdef NO_CEILING
+#define SURE true
+#else
+#define SURE (counted || !mayRise)
+#endif
 #ifdef NO_FENCE
 #define FENCE 0
 #else
@@ -44,6 +51,8 @@ active proctype world() {
 	:: atomic {
 		if
 		:: follows = true
+		:: adopted = true
+		:: !adopted && !follows && behind + fence < CAPACITY -> behind++
 		:: behind > 0 -> behind--
 		:: moved > 0 -> moved--; slack++
 		:: forgotten > 0 -> forgotten--
@@ -58,8 +67,8 @@ active proctype world() {
 #endif
 		:: counted = false; barred = false; granted = false /* Another member leads, or the edge is found silent. */
 
-		:: copy > 0 -> copy = behind + fence /* A later plan copies the charge anew, */
-		:: follows && behind + FENCE == 0 -> copy = 0 /* or drops the copy. */
+		:: copy > 0 || mayRise -> copy = behind + fence; mayRise = !adopted /* A later plan copies the charge anew, */
+		:: follows && behind + FENCE == 0 -> copy = 0; mayRise = false /* or drops the copy. */
 #ifdef NO_STAY
 		:: follows -> copy = 0
 #endif
@@ -71,7 +80,7 @@ active proctype world() {
 		:: fenced + displaced <= POOL -> barred = false
 #endif
 		:: counted && slack < displaced && POOL > fenced -> slack++ /* The move has had its turn, and asks. */
-		:: POOL > KEPT -> spare++; told = BAR; granted = true
+		:: POOL > KEPT && SURE -> spare++; told = BAR; granted = true
 		:: counted -> told = BAR
 		:: spare > 0 -> spare--
 		:: used > 0 -> used--; spare++

@@ -108,22 +108,42 @@ func (b Books) charges(p *plan.Plan) charges {
 // reboundAll leaves out the paths for which the edge is charged nothing, unless it is about to hear of the detour. Their stewards grant it nothing
 // only while they are listed. If the edge counts for itself, a copy is only for a leader that has yet to hear it. It then never falls
 // until it ends, or every change of the edge's quota would cost a plan.
-func (c charges) reboundAll(d plan.Detour, paths []plan.FormerPath, edge progress) (left []plan.FormerPath) {
+func (b Books) reboundAll(p *plan.Plan, c charges, d plan.Detour, paths []plan.FormerPath, edge progress) (left []plan.FormerPath) {
 	behind := d.Since.After(edge.follows)
 	charge := func(link unit.LinkID) (unit.Kbps, bool) {
 		held, read := c[link]
 		return held[d.Node], read && held[d.Node] != wire.Unknown
 	}
 	for _, was := range paths {
-		switch is := was.Rebound(charge); {
-		case is.Kbps == 0 && (d.ByProtection || edge.silent || !behind):
-		case !edge.silent && !behind && is.Kbps <= was.Kbps:
+		is := was.Rebound(charge)
+		if _, known := charge(is.Bound); known {
+			is.Ceiling = b.ceiling(p, d, is)
+		}
+		switch {
+		case is.Kbps == 0 && (d.ByProtection || edge.silent && is.Ceiling == 0 || !behind):
+		case !edge.silent && !behind && is.Kbps <= was.Kbps && was.Ceiling == 0:
 			left = append(left, was)
 		default:
 			left = append(left, is)
 		}
 	}
 	return left
+}
+
+// ceiling is for a charge that has just been read. Its steward goes on granting until it has the detour.
+func (b Books) ceiling(p *plan.Plan, d plan.Detour, is plan.FormerPath) unit.Kbps {
+	bound := &p.Links[is.Bound]
+	if !p.Allows(plan.MendedFeatures) || b[bound.Steward].Plan >= d.Since.Version {
+		return 0
+	}
+	return max(is.Ceiling, bound.Capacity)
+}
+
+// Pressing reports whether a charge that may have risen is that of an edge which has not heard of its detour.
+// The stewards of its new links hold back their grants until the detours are settled.
+func (b Books) Pressing(p *plan.Plan) bool {
+	edges := b.progress(p)
+	return slices.ContainsFunc(p.Detours, func(d plan.Detour) bool { return d.MayRise() && d.Since.After(edges[d.Node].follows) })
 }
 
 // CopyCharges gives a reroute a detour for each edge whose paths it alters. The books must list their holders, and next must not be shared yet.
@@ -182,7 +202,7 @@ func SettleDetours(old *plan.Plan, books Books) *plan.Plan {
 		slices.SortStableFunc(next.Detours, func(a, b plan.Detour) int { return cmp.Compare(a.Node, b.Node) })
 	})
 	samePath := func(a, b plan.FormerPath) bool {
-		return a.Name == b.Name && a.Bound == b.Bound && a.Kbps == b.Kbps && slices.Equal(a.Links, b.Links)
+		return a.Name == b.Name && a.Bound == b.Bound && a.Kbps == b.Kbps && a.Ceiling == b.Ceiling && slices.Equal(a.Links, b.Links)
 	}
 	same := func(a, b plan.Detour) bool {
 		return a.Node == b.Node && a.Since == b.Since && slices.EqualFunc(a.Paths, b.Paths, samePath)
@@ -229,7 +249,7 @@ func (b Books) revise(p *plan.Plan, detours []plan.Detour) (left []plan.Detour) 
 		if !d.Since.After(edges[d.Node].settled) || p.Nodes[d.Node].State == plan.Retired {
 			continue
 		}
-		if d.Paths = charges.reboundAll(d, d.Paths, edges[d.Node]); len(d.Paths) > 0 {
+		if d.Paths = b.reboundAll(p, charges, d, d.Paths, edges[d.Node]); len(d.Paths) > 0 {
 			left = append(left, d)
 		}
 	}

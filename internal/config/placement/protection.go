@@ -138,7 +138,7 @@ func (b Books) protections(p *plan.Plan, since plan.Rank) (detours []plan.Detour
 				copies = append(copies, p.WhollyBooked(path.Name, was))
 			}
 		}
-		if d.Paths = charges.reboundAll(d, copies, edges[node]); len(d.Paths) > 0 {
+		if d.Paths = b.reboundAll(p, charges, d, copies, edges[node]); len(d.Paths) > 0 {
 			detours = append(detours, d)
 		}
 	}

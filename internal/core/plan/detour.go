@@ -29,6 +29,9 @@ type FormerPath struct {
 	Links []unit.LinkID `pb:"2" since:"8"`
 	Bound unit.LinkID   `pb:"3" since:"8"`
 	Kbps  unit.Kbps     `pb:"4" since:"8"`
+
+	// Ceiling is what the charge may have risen to, since it was read before Bound's steward had the detour. It is zero once it was read after that.
+	Ceiling unit.Kbps `pb:"5" since:"9" json:",omitempty"`
 }
 
 // Declaration is a copy of a steward's wire.LinkState. At is zero if the link has had none.
@@ -45,7 +48,7 @@ func (p *Plan) SettlesDetours() bool { return p.HasInventory() || p.KeepsDetours
 // detoursClosed reports whether the detours are in order, and refer only to what the plan lists.
 func (p *Plan) detoursClosed() bool {
 	unlisted := func(was FormerPath) bool {
-		return !slices.Contains(was.Links, was.Bound) || int(slices.Max(was.Links)) >= len(p.Links) || was.Kbps < 0
+		return !slices.Contains(was.Links, was.Bound) || int(slices.Max(was.Links)) >= len(p.Links) || was.Kbps < 0 || was.Ceiling < 0
 	}
 	return slices.IsSortedFunc(p.Detours, func(a, b Detour) int { return cmp.Compare(a.Node, b.Node) }) &&
 		!slices.ContainsFunc(p.Detours, func(d Detour) bool { return int(d.Node) >= len(p.Nodes) || slices.ContainsFunc(d.Paths, unlisted) })
@@ -85,7 +88,23 @@ func (p *Plan) ReroutesAfter(node unit.NodeID, rank Rank) bool {
 
 // Uncounted returns the most that an edge's traffic can take of each link on which it is not booked, if it last left nothing behind under some earlier plan.
 func (p *Plan) Uncounted(node unit.NodeID, settled Rank) map[unit.LinkID]unit.Kbps {
-	sum := newSpill(p, node)
+	return p.uncounted(node, settled, FormerPath.copied)
+}
+
+// UncountedAtWorst is Uncounted if every charge has risen to its ceiling.
+func (p *Plan) UncountedAtWorst(node unit.NodeID, settled Rank) map[unit.LinkID]unit.Kbps {
+	return p.uncounted(node, settled, func(was FormerPath) unit.Kbps { return max(was.Kbps, was.Ceiling) })
+}
+
+func (was FormerPath) copied() unit.Kbps { return was.Kbps }
+
+// MayRise reports whether some of its charges are to be read again.
+func (d Detour) MayRise() bool {
+	return slices.ContainsFunc(d.Paths, func(was FormerPath) bool { return was.Ceiling > 0 })
+}
+
+func (p *Plan) uncounted(node unit.NodeID, settled Rank, charge func(FormerPath) unit.Kbps) map[unit.LinkID]unit.Kbps {
+	sum := newSpill(p, node, charge)
 	for _, d := range p.DetoursOf(node) {
 		if d.Since.After(settled) {
 			sum.add(d.Paths, func(path *Path) []unit.LinkID { return d.routeOf(p, path) })
@@ -96,7 +115,7 @@ func (p *Plan) Uncounted(node unit.NodeID, settled Rank) map[unit.LinkID]unit.Kb
 
 // Spill is Uncounted for some former routes, where the links' states are known.
 func (p *Plan) Spill(node unit.NodeID, former []FormerPath, down func(unit.LinkID) bool) map[unit.LinkID]unit.Kbps {
-	sum := newSpill(p, node)
+	sum := newSpill(p, node, FormerPath.copied)
 	sum.add(former, func(path *Path) []unit.LinkID { return path.Current(down) })
 	return sum.most
 }
@@ -105,12 +124,13 @@ func (p *Plan) Spill(node unit.NodeID, former []FormerPath, down func(unit.LinkI
 type spill struct {
 	plan    *Plan
 	paths   []Path
+	charge  func(FormerPath) unit.Kbps
 	most    map[unit.LinkID]unit.Kbps
 	counted map[[2]unit.LinkID]unit.Kbps // Paths with the same bound share that one charge.
 }
 
-func newSpill(p *Plan, node unit.NodeID) spill {
-	return spill{p, p.Nodes[node].Paths, map[unit.LinkID]unit.Kbps{}, map[[2]unit.LinkID]unit.Kbps{}}
+func newSpill(p *Plan, node unit.NodeID, charge func(FormerPath) unit.Kbps) spill {
+	return spill{p, p.Nodes[node].Paths, charge, map[unit.LinkID]unit.Kbps{}, map[[2]unit.LinkID]unit.Kbps{}}
 }
 
 func (s spill) add(former []FormerPath, routeOf func(*Path) []unit.LinkID) {
@@ -120,8 +140,8 @@ func (s spill) add(former []FormerPath, routeOf func(*Path) []unit.LinkID) {
 			continue
 		}
 		for _, l := range routeOf(&s.paths[i]) {
-			if pair := [2]unit.LinkID{l, was.Bound}; was.Kbps > s.counted[pair] && !slices.Contains(was.Links, l) {
-				s.most[l], s.counted[pair] = s.most[l]+was.Kbps-s.counted[pair], was.Kbps
+			if pair, kbps := [2]unit.LinkID{l, was.Bound}, s.charge(was); kbps > s.counted[pair] && !slices.Contains(was.Links, l) {
+				s.most[l], s.counted[pair] = s.most[l]+kbps-s.counted[pair], kbps
 			}
 		}
 	}

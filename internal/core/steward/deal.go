@@ -25,6 +25,7 @@ type allocation struct {
 	overfull     bool // its use does not fit beside the detours
 	bar          wire.ClassBar
 	toldEarly    bool // a line has shown a change of draining ahead of the deal, which may find it undone
+	shorted      bool // surelyFree has cut a grant down
 	frozen       bool
 	listed       bool // it is in dealing.due
 	gone         bool // the ledger no longer has the link
@@ -270,6 +271,7 @@ func (l *leader) dealLink(now unit.Mono, t *allocation) {
 			}
 		}
 	}
+	l.resumeGrants(t)
 	turnsAt := l.keepTurns(now, t, books)
 	books.Fenced, books.Pool = books.Fenced+t.turns.withheld, books.Pool-t.turns.withheld
 	orders, next := t.allocator.Allocate(now, books, t.sharers, l.dealing.orders[:0])
@@ -281,7 +283,7 @@ func (l *leader) dealLink(now unit.Mono, t *allocation) {
 		if s := holder.session; o.Grant > 0 && l.awaitsCount(s, link.Of) {
 			s.shorted = true
 		} else if o.Grant > 0 {
-			total := l.ahead.Account(s.node).Total(link.ID).Granted + min(o.Grant, l.grantable(s, link, kept))
+			total := l.ahead.Account(s.node).Total(link.ID).Granted + l.surelyFree(s, t, o.Grant, l.grantable(s, link, kept))
 			l.grant(s, link.ID, total)
 			l.setWants(holder, holder.wants)
 		}

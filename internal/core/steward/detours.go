@@ -18,6 +18,7 @@ import (
 // detours is what a leader keeps room for.
 type detours struct {
 	copied   unclassed                // The plan has these amounts. They are withheld from everybody.
+	risen    unclassed                // They may have risen by these since they were read. See surelyFree.
 	fenced   unclassed                // The edges have counted these,
 	arrivals map[unit.LinkID]arrivals // and these, which are the sums of the sessions'.
 }
@@ -32,7 +33,7 @@ func newDetours() detours {
 	none := func() unclassed {
 		return unclassed{map[unit.NodeID]map[unit.LinkID]unit.Kbps{}, map[unit.LinkID]unit.Kbps{}}
 	}
-	return detours{copied: none(), fenced: none(), arrivals: map[unit.LinkID]arrivals{}}
+	return detours{copied: none(), risen: none(), fenced: none(), arrivals: map[unit.LinkID]arrivals{}}
 }
 
 // hearCount takes that part of an edge's latest report. Before feature version 9 an edge counts nothing, and says only which plan it follows.
@@ -46,9 +47,45 @@ func (l *leader) hearCount(s *session, m *wire.Report) {
 		return
 	}
 	l.reviewCount(s)
-	if s.shorted && s.count.Plan == l.plan.Rank() { // The allocators learn its true quota from a full exchange.
+	if s.count.Plan == l.plan.Rank() {
+		l.makeUp(s)
+	}
+}
+
+// makeUp has the allocators learn an edge's true quota from a full exchange, if a grant has been left out.
+func (l *leader) makeUp(s *session) {
+	if s.shorted {
 		s.shorted = false
 		l.restate(s)
+	}
+}
+
+// surelyFree cuts a grant down to what is free even if the copied charges have risen. Nothing is recalled for that, and the link is not
+// called full, since it lasts only until the edges have counted or the charges are read again. A move adds no traffic, so it need not wait.
+func (l *leader) surelyFree(s *session, t *allocation, grant, grantable unit.Kbps) unit.Kbps {
+	grant = min(grant, grantable)
+	risen := l.detours.risen.on(t.link)
+	if risen == 0 {
+		return grant
+	}
+	sure := min(grant, max(grantable-risen, s.arrivals[t.link.ID].awaited[plan.MaxClasses-1]))
+	if sure < grant {
+		s.shorted, t.shorted = true, true
+	}
+	return sure
+}
+
+// resumeGrants follows the end of that.
+func (l *leader) resumeGrants(t *allocation) {
+	if !t.shorted || l.detours.risen.on(t.link) > 0 {
+		return
+	}
+	t.shorted = false
+	l.site.Pacer.Spend(work.Cost(len(l.roster)) * work.Glance)
+	for _, s := range l.roster {
+		if t.holders[s.node] != nil {
+			l.makeUp(s)
+		}
 	}
 }
 
@@ -75,7 +112,7 @@ func (a *adoption) eachDetour() work.Job {
 
 // reviewCount does nothing for an edge that needs no room and has none.
 func (l *leader) reviewCount(s *session) {
-	if len(l.detours.copied.byEdge[s.node])+len(l.detours.fenced.byEdge[s.node])+len(s.arrivals)+len(s.count.Known)+len(s.count.Fenced) > 0 || l.plan.ReroutesAfter(s.node, s.count.Plan) {
+	if len(l.detours.copied.byEdge[s.node])+len(l.detours.risen.byEdge[s.node])+len(l.detours.fenced.byEdge[s.node])+len(s.arrivals)+len(s.count.Known)+len(s.count.Fenced) > 0 || l.plan.ReroutesAfter(s.node, s.count.Plan) {
 		l.weighDetours(s.node)
 	}
 }
@@ -97,12 +134,19 @@ func (l *leader) weighDetours(node unit.NodeID) {
 	if s := l.sessions[node]; s != nil {
 		count = s.count
 	}
-	var copied map[unit.LinkID]unit.Kbps
+	var copied, risen map[unit.LinkID]unit.Kbps
 	if l.plan.ReroutesAfter(node, count.Plan) {
 		for _, d := range l.plan.DetoursOf(node) {
 			l.site.Pacer.Spend(work.Cost(len(d.Paths)) * 4 * work.Lookup)
 		}
-		copied, count = l.plan.Uncounted(node, count.Settled()), wire.Displaced{}
+		copied = l.plan.Uncounted(node, count.Settled())
+		if slices.ContainsFunc(l.plan.DetoursOf(node), plan.Detour.MayRise) {
+			risen = l.plan.UncountedAtWorst(node, count.Settled())
+			for link, kbps := range copied {
+				setUnlessZero(risen, link, risen[link]-kbps)
+			}
+		}
+		count = wire.Displaced{}
 	}
 	l.site.Pacer.Spend(work.Glance + work.Cost(len(count.Fenced))*work.Lookup)
 	fenced := map[unit.LinkID]unit.Kbps{}
@@ -113,10 +157,12 @@ func (l *leader) weighDetours(node unit.NodeID) {
 	}
 	elsewhere := func(link unit.LinkID, _ unit.Kbps) bool { return l.plan.Links[link].Steward != l.name.Steward }
 	maps.DeleteFunc(copied, elsewhere)
+	maps.DeleteFunc(risen, elsewhere)
 	maps.DeleteFunc(fenced, elsewhere)
-	if len(copied) > 0 || l.sessions[node] != nil {
+	if len(copied)+len(risen) > 0 || l.sessions[node] != nil {
 		s := l.session(node)
 		l.withhold(l.detours.copied, s, copied)
+		l.withhold(l.detours.risen, s, risen)
 		l.withhold(l.detours.fenced, s, fenced)
 		l.expect(s, count.Known)
 	}

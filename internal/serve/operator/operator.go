@@ -116,7 +116,7 @@ func NewService(node Node, tokens Tokens) *Service {
 	return &Service{
 		Log: slog.New(slog.DiscardHandler), Pause: func() {},
 		node: node, tokens: tokens, awaitNames: names.Await, turns: make(chan struct{}, turns), attested: attestations{process: rand.Uint64()},
-		rerouting: rerouting{ordered: make(chan struct{}, 1)},
+		rerouting: rerouting{ordered: make(chan struct{}, 1), copied: make(chan struct{}, 1)},
 		exports:   exports{known: map[exportID]export{}, saving: make(chan struct{}, 1), news: make(chan struct{}, 1)},
 	}
 }

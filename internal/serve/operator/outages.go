@@ -23,11 +23,12 @@ import (
 type rerouting struct {
 	sync.Mutex               // It is held from reading a plan until the next is committed.
 	ordered    chan struct{} // WatchOutages may be due sooner.
+	copied     chan struct{} // WatchDeclarations has charges to read again.
 }
 
-func (r *rerouting) wake() {
+func wake(watcher chan<- struct{}) {
 	select {
-	case r.ordered <- struct{}{}:
+	case watcher <- struct{}{}:
 	default:
 	}
 }
@@ -142,7 +143,7 @@ func (s *Service) commitRoutes(ctx context.Context, current, next *plan.Plan, se
 	if err := s.commit(ctx, question{Plan: next, Basis: basis{Plan: &seen.Leader}}, author); err != nil {
 		return err
 	}
-	s.rerouting.wake()
+	wake(s.rerouting.ordered)
 	return nil
 }
 

@@ -137,9 +137,19 @@ func (s *Service) liftDeclarations(ctx context.Context, current, next *plan.Plan
 func (s *Service) WatchDeclarations(ctx context.Context) {
 	failures := retriedWork{s: s, what: "cannot reroute after a link-down or link-up"}
 	settling := retriedWork{s: s, what: "cannot free the room that was kept for edges' detours"}
+	var reread <-chan time.Time
 	for each := time.Tick(declaredPoll); ; {
 		select {
 		case <-each:
+		case <-s.rerouting.copied:
+			if reread == nil {
+				reread = time.After(hearingTime)
+			}
+			continue
+		case <-reread:
+			reread = nil
+			settling.note(s.rereadCharges(ctx))
+			continue
 		case <-ctx.Done():
 			return
 		}

@@ -62,6 +62,20 @@ func (s *Service) settleDetours(ctx context.Context, from *plan.Plan) error {
 	return s.settleBy(ctx, from, s.holdersAt(ctx, declaredPoll, from, placement.StewardsOfDetours(from)))
 }
 
+// rereadCharges settles the detours ahead of the next poll, if grants wait for that. It has itself called again until they do not.
+func (s *Service) rereadCharges(ctx context.Context) error {
+	p := s.node.Plan()
+	if !slices.ContainsFunc(p.Detours, plan.Detour.MayRise) || !s.sightOwn(plan.Arbiter).Leading {
+		return nil
+	}
+	books := s.holdersAt(ctx, chargesPatience, p, placement.StewardsOfDetours(p))
+	if !books.Pressing(p) {
+		return nil
+	}
+	wake(s.rerouting.copied)
+	return s.settleBy(ctx, p, books)
+}
+
 func (s *Service) settleBy(ctx context.Context, from *plan.Plan, books placement.Books) error {
 	next := placement.SettleDetours(from, books)
 	if next == from {

@@ -277,6 +277,7 @@ func (s *Service) commit(ctx context.Context, q question, author string) error {
 		return err
 	}
 	s.logPlan(current, next)
+	wake(s.rerouting.copied)
 	return nil
 }
 

@@ -29,6 +29,15 @@ tests:
       - {eval_time: 20m, alertname: LossOfLight, exp_alerts: *firing}
       - {eval_time: 3d, alertname: LossOfLight, exp_alerts: *firing}
       - {eval_time: 3d30m, alertname: LossOfLight}
+  - interval: 10m # The port comes back under another number, and the far end never saw the cut.
+    input_series:
+      - {series: 'ifOperStatus{circuit="EAST",instance="near",ifIndex="7"}', values: "1 2 stale"}
+      - {series: 'ifOperStatus{circuit="EAST",instance="near",ifIndex="8"}', values: "_x6 1x6 stale"}
+      - {series: 'ifOperStatus{circuit="EAST",instance="far"}', values: "1x30"}
+    alert_rule_test:
+      - {eval_time: 50m, alertname: LossOfLight, exp_alerts: [{exp_labels: {circuit: EAST, headroom_outage: EAST, instance: near}}]}
+      - {eval_time: 70m, alertname: LossOfLight}
+      - {eval_time: 4h, alertname: LossOfLight}
 `, rules)))
 	rig.Check(t, err)
 }

@@ -148,6 +148,9 @@ func (t *trial) order(orders ...placement.OutageOrder) bool {
 // scheduled returns the plan that is due because an outage's time has come or a detour is over, or nil.
 func (t *trial) scheduled() *plan.Plan {
 	if due, ever := placement.NextAdvance(t.Plan()); !ever || due > t.Time() {
+		if slices.ContainsFunc(t.Plan().Detours, plan.Detour.MayRise) && t.chance(0.3) {
+			return t.Reread()
+		}
 		if len(t.Plan().Detours) == 0 || t.chance(0.95) {
 			return nil
 		}

@@ -43,6 +43,11 @@ func (t *trial) cutUnderTraffic() {
 	}
 	t.order(placement.OutageOrder{Name: circuit})
 	for round := range 40 {
+		if round == 8 {
+			if next := t.Reread(); next != nil {
+				t.propose(next)
+			}
+		}
 		if round == 20 {
 			heal()
 		}

@@ -16,30 +16,11 @@ import (
 // Quota from before a change can be spent until its recall arrives. So an admit is judged once its edge has been granted more of
 // the link, by a leader that has the newest plan.
 
-// copying is a moment at which the edges' charges were copied into a plan.
-type copying struct {
-	plan  plan.Version
-	after call.Ticket
-}
-
-// BooksRead notes that the charges have just been copied into a plan that is yet to be proposed.
-func (c *Checker) BooksRead(next *plan.Plan) {
-	for _, s := range c.stewards {
-		if s.dealing.copied.plan != next.Version {
-			s.dealing.copied = copying{next.Version, call.Ticket(len(c.ops))}
-		}
-	}
-}
-
 // dealing is a time in which one leader has dealt a steward's links under one plan.
 type dealing struct {
-	leader      *world.Machine
-	plan        plan.Version
-	held, least map[holding]unit.Kbps // The second is the least that each edge has been charged since it began.
-
-	// A known issue: a plan keeps no room for what an edge was granted between the copying and the plan's arrival.
-	copied  copying // the latest
-	outgrew map[unit.NodeID][]copying
+	leader *world.Machine
+	plan   plan.Version
+	least  map[holding]unit.Kbps // The least that each edge has been charged since it began.
 }
 
 type holding struct {
@@ -50,29 +31,23 @@ type holding struct {
 // followDealing takes a steward's latest ledger, as a machine has shown it.
 func (s *steward) followDealing(m *world.Machine, v *view.Steward) {
 	d := &s.dealing
-	begins, awaitsPlan := d.least == nil || d.plan != v.Plan || v.Leading && d.leader != m, d.plan < d.copied.plan
+	begins := d.least == nil || d.plan != v.Plan || v.Leading && d.leader != m
 	if d.plan = v.Plan; v.Leading {
 		d.leader = m
 	}
-	if d.outgrew == nil {
-		d.outgrew = map[unit.NodeID][]copying{}
-	}
-	held, least := map[holding]unit.Kbps{}, map[holding]unit.Kbps{}
+	least := map[holding]unit.Kbps{}
 	for i := range v.Links {
 		for _, h := range v.Links[i].Holders {
 			at := holding{h.Node, v.Links[i].Link}
 			if h.Fence {
 				continue
 			}
-			if held[at], least[at] = h.Quota, h.Quota; !begins {
+			if least[at] = h.Quota; !begins {
 				least[at] = min(h.Quota, d.least[at])
-			}
-			if awaitsPlan && h.Quota > d.held[at] && !slices.Contains(d.outgrew[h.Node], d.copied) {
-				d.outgrew[h.Node] = append(d.outgrew[h.Node], d.copied)
 			}
 		}
 	}
-	d.held, d.least = held, least
+	d.least = least
 }
 
 // grantedAnew reports whether a process has quota of a link that was dealt under the newest plan.
@@ -167,10 +142,7 @@ func (c *Checker) traffic(link unit.LinkID, rank int, by call.Ticket) (all, move
 func (c *Checker) realRoute(r *reservation) (_ []unit.LinkID, follows bool) {
 	k, paths := r.claim, c.plan.Nodes[r.in.edge.id].Paths
 	i, named := plan.FindPath(paths, k.path)
-	uncopied := func(s *steward) bool {
-		return slices.ContainsFunc(s.dealing.outgrew[r.in.edge.id], func(at copying) bool { return k.plan < at.plan && k.ticket >= at.after })
-	}
-	if !named || slices.ContainsFunc(c.stewards, uncopied) || c.mendedIn == 0 || k.plan < c.mendedIn || r.mayBe(call.Modify, anyTurn) {
+	if !named || c.mendedIn == 0 || k.plan < c.mendedIn || r.mayBe(call.Modify, anyTurn) {
 		return nil, false
 	}
 	if slices.ContainsFunc(paths[i].Links, c.plan.IsOut) {

@@ -21,6 +21,8 @@ var outageBugs = []bug{
 		"plan/detour.go", "if d.Since.After(settled) {", "if !BUG && d.Since.After(settled) {"},
 	{"an edge that has the plan keeps no room for what it has yet to move", check.Overbooked, byChaos,
 		"steward/detours.go", "		l.expect(s, count.Known)\n", "		if !BUG { l.expect(s, count.Known) }\n"},
+	{"a copy that may have risen holds back no grant", check.Overbooked, "TestAGrantJustBeforeARerouteHasRoom",
+		"steward/detours.go", "if risen == 0 {", "if BUG || risen == 0 {"},
 	{"a class is not barred from a link that moved traffic overfills", check.Overbooked, "TestAMoreImportantClassComesBeforeWhatIsStranded",
 		"edge/quota/need.go", "barred: s.bar.Stops(", "barred: !BUG && s.bar.Stops("},
 	{"a fence stays behind when its path moves", check.Overbooked, "TestAFenceFollowsItsPathUntilItEnds",

@@ -242,25 +242,60 @@ func TestAnEdgeWithAnOldPlanGetsNoMoreOfARouteThatItsPathHasLeft(t *testing.T) {
 }
 
 // The node that commits a reroute reads the books first, and the edge is granted more before the change arrives.
-func TestKnownIssueAGrantJustBeforeARerouteHasNoRoomUntilTheBooksAreReadAgain(t *testing.T) {
-	knownBreach(t, twoHubs, check.Overbooked, func(s *stage, late bool) {
-		const film = 700 * unit.Mbps
-		reroute := func() *plan.Plan {
-			next, _, err := placement.OrderOutages(s.Plan(), []placement.OutageOrder{{Name: "EAST"}}, "noc", s.Time())
-			if err != nil {
-				s.fatalf("%v", err)
-			}
-			return s.Rerouted(next)
+func TestAGrantJustBeforeARerouteHasRoom(t *testing.T) {
+	for _, history := range []string{"in touch", "silent at the reading"} {
+		t.Run(history, func(t *testing.T) {
+			scriptOn(t, twoHubs, 2, func(s *stage) {
+				const film = 700 * unit.Mbps
+				heal := func() {}
+				if history != "in touch" {
+					heal = s.Isolate([]unit.NodeID{silentEast})
+					s.Run(3 * time.Minute)
+				}
+				next, _, err := placement.OrderOutages(s.Plan(), []placement.OutageOrder{{Name: "EAST"}}, "noc", s.Time())
+				if err != nil {
+					s.fatalf("%v", err)
+				}
+				s.Rerouted(next)
+				heal()
+				s.obtain(20*time.Second, "a film", silentEast, s.request("vod", film, 2*time.Minute))
+				s.Machines[silentEast].PowerOff()
+				s.enact(next)
+				s.Run(time.Second)
+				if room := s.roomAt(liveWest); room > unit.Gbps-film {
+					s.failf(check.Overbooked, "the west books %d kbps beside the film", room)
+				}
+				s.reread()
+				s.Run(200 * time.Millisecond)
+				if room := s.roomAt(liveWest); room > unit.Gbps-film || room < 100*unit.Mbps {
+					s.failf(check.WrongWay, "once the charge is read again, the west books %d kbps beside the film", room)
+				}
+			})
+		})
+	}
+}
+
+// Before the upgrade is finished, a detour ends once its edge has the plan. Afterwards only the leader's memory has the edge's count.
+func TestKnownIssueWhatWasStrandedBeforeFinishUpgradeLosesItsRoomWithItsEdgeAndLeader(t *testing.T) {
+	knownBreach(t, narrowCross, check.Overbooked, func(s *stage, late bool) {
+		finish := func() { s.enactEverywhere(placement.Upgrade(s.Plan(), plan.MendedFeatures), nil) }
+		if !late {
+			finish()
 		}
-		next := reroute()
-		s.obtain(time.Second, "a film", silentEast, s.request("vod", film, 2*time.Minute))
-		if s.Machines[silentEast].PowerOff(); !late {
-			next = reroute()
+		s.bookFilm()
+		s.orderOutage("EAST", false)
+		if s.settleDetours(); late {
+			finish()
 		}
-		s.enact(next)
 		s.Run(time.Second)
-		s.promise(s.roomAt(liveWest) <= unit.Gbps-film, check.Overbooked, "the west books the room that the film takes")
-	})
+		s.expectRoomBesideFilm("after the upgrade")
+		s.Machines[silentEast].PowerOff()
+		s.changeLeaderOf(wayRound)
+		admitted := false
+		s.Ask(liveWest, s.vod("tv", 700, time.Minute), func(a *call.Answer) { admitted = a.Outcome == call.OK })
+		s.Run(time.Second)
+		s.promise(!admitted, check.Overbooked, "the west books the room that the film takes")
+	}, func(s *stage) { s.FoundAt(plan.GrowthFeatures) })
 }
 
 // The fence on the protection holds only idle slack, since the edge had moved everything back long before.

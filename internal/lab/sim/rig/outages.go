@@ -1,6 +1,8 @@
 package rig
 
 import (
+	"slices"
+
 	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -21,13 +23,19 @@ func (c *Cluster) LeadersBooks() placement.Books {
 
 // Rerouted completes a plan that outages have made of the newest, as the node that orders changes does.
 func (c *Cluster) Rerouted(next *plan.Plan) *plan.Plan {
-	c.copyCharges(next)
+	placement.CopyCharges(c.Plan(), next, c.LeadersBooks())
 	return c.Unsigned(next)
 }
 
-func (c *Cluster) copyCharges(next *plan.Plan) {
-	placement.CopyCharges(c.Plan(), next, c.LeadersBooks())
-	c.Check.BooksRead(next)
+// Reread returns the plan that the same node makes a moment after a reroute, if an edge has not heard of that. Otherwise it returns nil.
+func (c *Cluster) Reread() *plan.Plan {
+	if p := c.Plan(); slices.ContainsFunc(p.Detours, plan.Detour.MayRise) {
+		books := c.LeadersBooks()
+		if next := placement.SettleDetours(p, books); next != p && books.Pressing(p) {
+			return c.Unsigned(next)
+		}
+	}
+	return nil
 }
 
 // Unsigned marks a plan as one that the cluster makes by itself.
@@ -39,7 +47,7 @@ func (c *Cluster) Unsigned(next *plan.Plan) *plan.Plan {
 // Applied completes a plan that an admin has made of the newest, as the command does.
 func (c *Cluster) Applied(next *plan.Plan) *plan.Plan {
 	if next.Allows(plan.GrowthFeatures) {
-		c.copyCharges(next)
+		placement.CopyCharges(c.Plan(), next, c.LeadersBooks())
 	}
 	return next
 }

@@ -65,13 +65,23 @@ func (s *stage) orderOutage(name string, end bool) {
 		s.fatalf("%v %v", err, refused)
 	}
 	s.enact(s.Rerouted(next))
-	s.Run(500 * time.Millisecond)
+	s.reread()
+	s.Run(200 * time.Millisecond)
+}
+
+// reread does what the node that has committed a reroute does next.
+func (s *stage) reread() {
+	s.Run(300 * time.Millisecond)
+	if next := s.Reread(); next != nil {
+		s.enact(next)
+	}
 }
 
 func (s *stage) settleDetours() {
 	if next := placement.SettleDetours(s.Plan(), s.LeadersBooks()); next != s.Plan() {
 		s.enact(s.Unsigned(next))
-		s.Run(time.Second)
+		s.reread()
+		s.Run(700 * time.Millisecond)
 	}
 }
 
