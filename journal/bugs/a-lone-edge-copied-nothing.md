@@ -10,5 +10,5 @@
 
 **Cost.** A break waits up to 700 ms for a stopped backup.
 
-**Tests.** `TestWhatAnEdgeAnswersAloneOutlastsItsDisk`, `TestAnEdgeThatHasGoneOnAloneShipsPastItsOwnSeal`, `TestTheCopyOfWhatASnapshotWritesAloneOutranksNoOther`, `TestBackupsThatHomeKnowsAsStoppedAreFedWhileItIsAway`, `TestABreakGivesAStoppedBackupTimeToAnswer`, and chaos's `loseDiskAlone`.
+**Tests.** `TestWhatAnEdgeAnswersAloneOutlastsItsDisk`, `TestAnEdgeThatHasGoneOnAloneShipsWhileItAwaitsItsVerdict`, `TestTheCopyOfWhatASnapshotWritesAloneOutranksNoOther`, `TestBackupsThatHomeKnowsAsStoppedAreFedWhileItIsAway`, `TestABreakGivesAStoppedBackupTimeToAnswer`, and chaos's `loseDiskAlone`.
 Two tests demanded that a stopped backup get nothing. They now demand that the edge does not count on it.

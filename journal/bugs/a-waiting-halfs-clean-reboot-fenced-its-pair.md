@@ -10,4 +10,4 @@
 
 **Cost.** It needs feature version 9. If a cut-off pair's leader is down and its standby is stopped and started, the pair now waits for home, as a single edge does after a clean stop. `systemctl restart` writes no note. Clearing the note with the next frame would have spared that wait, but not on a snapshot's disk.
 
-**Tests.** `TestACleanRebootOfAHalfThatWaitsForHomeCostsNothing` and `TestAHalfThatHasStoppedSoConfirmsNothingUntilHomeHasPairedItAgain`.
+**Tests.** `TestACleanRebootOfAHalfThatWaitsForHomeCostsNothing` and `TestKnownIssueACutOffPairWaitsForHomeIfItsStandbyIsStoppedWhileItsLeaderIsDown`.

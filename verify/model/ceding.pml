@@ -14,16 +14,17 @@ typedef Log { byte has, rank }
 
 Log logs[3]; /* the halves', and then the backup's */
 bool fit[2], holder[2], filling[2], declared[2];
+bool seen[2]; /* The running leader knows that the half has synced more than it now has. */
 bool paired;
 byte leader, newest = 1, frames, faults;
 byte number[2]; /* that of a start which has yet to break or cede */
 byte ceded[2]; /* A half has ceded this number. The message may come at any later time. */
 byte confirmed; /* the frames that no break has left out */
 byte kept[2]; /* the frames of a half's last whole log */
-bool owed; /* An operator has declared a half, and no break has followed. */
+bool owed; /* An operator has declared a half that may have gone back with the other, and no break has followed. */
 
 bool passed, usurped, unfenced;
-mtype = { CEDED, REDECLARED }; /* to be reached */
+mtype = { CEDED, REDECLARED, EXCUSED }; /* to be reached */
 
 byte n; /* This holds nothing between steps. */
 
@@ -45,6 +46,7 @@ inline write() {
 }
 
 inline lead() {
+	seen[0] = false; seen[1] = false;
 	leader = n; paired = false; holder[n] = true; holder[o] = false; fit[n] = true; filling[n] = false; filling[o] = false;
 	logs[n].rank = 8 * newest + frames; kept[n] = logs[n].has
 }
@@ -52,7 +54,7 @@ inline lead() {
 inline fail() {
 	faults++; fit[n] = false; filling[n] = false; number[n] = 0; ceded[n] = 0;
 	if
-	:: leader == n -> leader = NOBODY; paired = false
+	:: leader == n -> leader = NOBODY; paired = false; seen[o] = false
 	:: leader == o -> paired = false; holder[n] = false
 	:: else
 	fi
@@ -79,6 +81,11 @@ inline endRefill() {
 #else
 #define mustCede (outranks(o, n) && outranks(o, BACKUP))
 #endif
+#ifdef NO_WITNESS
+#define excuses true
+#else
+#define excuses seen[n]
+#endif
 #ifdef NO_NAMED_RUN
 #define heeds(run) (run != 0)
 #else
@@ -101,6 +108,12 @@ inline conclude() {
 		owed = owed && !declared[n]; declared[n] = false;
 		lead()
 	fi
+}
+
+/* The half alone is restored to the first frame, and declared. */
+inline goBack() {
+	fail(); seen[n] = logs[n].rank > 9;
+	logs[n].has = logs[n].has & 1; logs[n].rank = 9; kept[n] = logs[n].has; declared[n] = true
 }
 
 inline heed() {
@@ -130,12 +143,14 @@ end:
 		STEP(leader == n && outranks(n, BACKUP), copy(BACKUP, n))
 		STEP(faults < FAULTS, fail())
 		STEP(faults < FAULTS && !declared[n], fail(); logs[n].has = 0; logs[n].rank = 0; kept[n] = 0)
-		STEP(faults < FAULTS, fail(); declared[n] = true; owed = true)
+		STEP(faults < FAULTS, fail(); declared[n] = true; owed = true; seen[n] = false)
+		STEP(faults < FAULTS && leader == o && paired && !declared[n], goBack())
+		STEP(leader == o && paired && declared[n] && excuses, reach(EXCUSED, true); declared[n] = false; seen[n] = false)
 		STEP(leader == o && !paired && !filling[n], beginRefill())
 		STEP(leader == o && filling[n], endRefill())
 		STEP(idle && leader == NOBODY && mayContinue(n), newest++; lead())
 		STEP(idle && leader == NOBODY && holder[n] && !mayContinue(n) && !mayContinue(o), takeNumber())
-		STEP(idle && paired && declared[n], reach(REDECLARED, true); takeNumber())
+		STEP(idle && paired && declared[n] && !excuses, reach(REDECLARED, true); takeNumber())
 		STEP(idle && heeds(ceded[o]), heed())
 		STEP(number[n] == newest, conclude())
 		:: else -> n = 0

@@ -229,7 +229,7 @@ func (w *world) loseDisk() {
 		}
 		for node := first; node <= third; node++ {
 			has := w.hosts[node].durable()
-			if l, _ := w.listing(node); l.Stopped && w.search.source(node).said == nil && has.Compare(l.At) > 0 { // It was fed while home was away.
+			if l, _ := w.listing(node); l.Stopped && l.At != (unit.Mark{}) && w.dark[node] && has.Compare(l.At) > 0 { // It was fed while home was away, which is a known issue.
 				has = l.At
 			}
 			if c.End.Compare(has) < 0 {

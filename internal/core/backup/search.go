@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 // stoppedWait is how long a break waits for a backup that home lists as stopped. It is asked four times meanwhile.
 const stoppedWait = 700 * time.Millisecond
 
-// Search is what one start asks of the backups that home lists. It seals them all, and on request fetches the best whole copy.
+// Search is what one start asks of the backups that home lists. It seals them all, unless told only to ask, and on request fetches the best whole copy.
 type Search struct {
 	env     env.Env
 	plan    *plan.Plan
@@ -26,6 +27,7 @@ type Search struct {
 	probe   time.Duration
 	now     unit.Mono // It is the time of the last Flush or Receive.
 
+	seals     unit.RunNumber // It is the run, or zero while the backups are only asked.
 	waitUntil unit.Mono
 	forks     map[unit.RunID]unit.Mark // See Learn.
 	choosing  bool
@@ -37,6 +39,7 @@ type Search struct {
 type source struct {
 	wire.Listing
 	said    *wire.Sealed // It is nil until the backup has answered.
+	shown   *wire.Sealed // It answered so before it was sealed.
 	saidAt  unit.Mono
 	stuck   bool // It has left a fetch unanswered, and said nothing since.
 	givenUp bool
@@ -52,11 +55,27 @@ type Copy struct {
 
 // NewSearch begins the search of the run that a register has just numbered.
 func NewSearch(now unit.Mono, e env.Env, p *plan.Plan, r *wire.Register) *Search {
-	s := &Search{env: e, plan: p, waitUntil: now.Add(stoppedWait), run: r.Newest.Number, key: r.Key, probe: firstProbe, forks: map[unit.RunID]unit.Mark{}}
+	s := &Search{env: e, plan: p, waitUntil: now.Add(stoppedWait), run: r.Newest.Number, seals: r.Newest.Number, key: r.Key, probe: firstProbe, forks: map[unit.RunID]unit.Mark{}}
 	for _, l := range r.Backups {
 		s.sources = append(s.sources, &source{Listing: l})
 	}
 	return s
+}
+
+// OnlyAsk leaves the backups unsealed until Choose, if it comes before the first Flush. It is for a disk that may go on alone: if that start does not finish,
+// the next run has only the log's number to ship under. A start that continues never depends on a seal, since it does without dark backups.
+func (s *Search) OnlyAsk() {
+	if s.sealAt == 0 && !s.choosing {
+		s.seals = 0
+	}
+}
+
+// seal ends that. No copy is chosen by what a backup has said while an earlier run could add to it.
+func (s *Search) seal() {
+	s.seals, s.sealAt, s.probe, s.waitUntil = s.run, 0, firstProbe, s.now.Add(stoppedWait)
+	for _, b := range s.sources {
+		b.said, b.shown = nil, b.said
+	}
 }
 
 // SetPlan adopts a plan, which may have retired a backup.
@@ -76,7 +95,7 @@ func (s *Search) Receive(now unit.Mono, from unit.NodeID, m wire.Message) {
 	s.now = now
 	switch m := m.(type) {
 	case *wire.Sealed:
-		if b := s.source(from); b != nil && m.Number == s.run && m.Seal == s.run {
+		if b := s.source(from); b != nil && m.Number == s.seals && m.Seal <= s.run {
 			b.said, b.saidAt = m, now
 		}
 	case *wire.Chunk:
@@ -95,7 +114,7 @@ func (s *Search) Flush(now unit.Mono) unit.Mono {
 		s.sealAt, s.probe = now.Add(s.probe), min(2*s.probe, confirmPeriod)
 		for _, b := range s.sources {
 			if (b.said == nil || b.said.Unsynced) && s.counts(b) {
-				s.env.Send(b.Node, &wire.Seal{Number: s.run})
+				s.env.Send(b.Node, &wire.Seal{Number: s.seals})
 			}
 		}
 	}
@@ -116,10 +135,10 @@ func (s *Search) Witnesses() (heard []unit.Mark, all bool) {
 		heard = append(heard, s.key.From)
 	}
 	for _, b := range s.sources {
-		switch {
+		switch said := cmp.Or(b.said, b.shown); {
 		case !s.counts(b):
-		case b.said != nil:
-			heard = append(heard, b.said.Heard)
+		case said != nil:
+			heard = append(heard, said.Heard)
 		case !b.Stopped:
 			all = false
 		}
@@ -136,6 +155,9 @@ func (s *Search) complete() bool {
 // Choose returns the whole log that ranks highest so far, once that has come. It is done when no backup that may have a higher one is left to wait for.
 // It is given the lineage of the disk's own log, which is empty if that is not whole. A Flush must follow until it is done.
 func (s *Search) Choose(runs lineage.Lineage) (c Copy, done bool) {
+	if s.seals == 0 {
+		s.seal()
+	}
 	s.Learn(runs)
 	own := runs.Head()
 	best := tip{own, own}

@@ -35,9 +35,8 @@ type Shipper struct {
 	events Events
 
 	begun   bool
-	alone   bool           // Home has not checked the run in, so the list stays as it is.
-	taken   unit.RunNumber // Its start has sealed the backups with this number, which its marks may not bear yet.
-	head    unit.Mark      // No backup has been sent anything past this.
+	alone   bool      // Home has not checked the run in, so the list stays as it is.
+	head    unit.Mark // No backup has been sent anything past this.
 	roll    roll
 	tagging tagging
 	targets []*target // These are the plan's backups, and then the outgoing ones. Only the copy of a cleared one is counted on.
@@ -125,11 +124,6 @@ func (s *Shipper) BeginAlone(head unit.Mark, l List) {
 // Begun reports whether the streams have.
 func (s *Shipper) Begun() bool { return s.begun }
 
-// TakeNumber lets a run that has gone on alone ship past its own start's seal.
-func (s *Shipper) TakeNumber(n unit.RunNumber) { s.taken = n }
-
-func (s *Shipper) number() unit.RunNumber { return max(s.head.Number, s.taken) }
-
 // SetPlan changes the backups, and leaves every stream as it is. Only reviewList ends one.
 func (s *Shipper) SetPlan(p *plan.Plan) {
 	if s.plan = p; !s.begun {
@@ -176,7 +170,7 @@ func (s *Shipper) hearReceipt(now unit.Mono, from unit.NodeID, r *wire.Receipt) 
 	if t != nil && r.Leaving {
 		t.askAt, t.calledUntil = now, now.Add(absentAfter)
 	}
-	if t == nil || r.Attempt != (wire.Attempt{Run: s.head.Run, N: t.attempt}) || r.Seal > s.number() {
+	if t == nil || r.Attempt != (wire.Attempt{Run: s.head.Run, N: t.attempt}) || r.Seal > s.head.Number {
 		return
 	}
 	if !t.stale && t.heard && r.Has.Compare(t.has) < 0 { // It may only have been overtaken, and the tail has dropped what would follow it.
@@ -397,7 +391,7 @@ func (s *Shipper) bestBase() (base unit.Position, trimmed bool) {
 func (s *Shipper) send(now unit.Mono, t *target, parts []wire.Part, confirm bool) {
 	s.env.Send(t.node, &wire.Ship{
 		Attempt: wire.Attempt{Run: s.head.Run, N: t.attempt}, Prev: t.sent, Parts: parts, SentAt: now, Gap: t.gap, Confirm: confirm, Sync: s.finished,
-		Number: s.number(), Fed: t.heard && !s.finished && !s.stalled, Called: now < t.calledUntil, Overwrite: t.unreadable != nil,
+		Number: s.head.Number, Fed: t.heard && !s.finished && !s.stalled, Called: now < t.calledUntil, Overwrite: t.unreadable != nil,
 	})
 	for _, p := range parts {
 		t.sent, t.gap, t.partial = p.End, false, t.partial && !p.Frame.Trim

@@ -33,9 +33,6 @@ func (r *Runner) judgeAlone() unit.Mono {
 }
 
 func (r *Runner) heedVerdict() {
-	if register := r.judging.Register(); register != nil {
-		r.edge.frames.Shipper.TakeNumber(register.Newest.Number)
-	}
 	failed, contradicted := r.judging.Failed()
 	switch standings, passed := r.judging.Passed(); {
 	case r.judging.Superseded():

@@ -88,6 +88,9 @@ func openEdge(s *site, p *plan.Plan, out *start.Outcome) (*Edge, work.Job) {
 		Machine: e.machine, Env: e.env, Clock: e.clock, Log: e.log, State: e.state, Save: e.records.SaveState, Home: e.quota.Leader, Mark: e.markRun,
 	})
 	e.pair.SetPlan(p)
+	if out.Kind == view.Mirrored {
+		e.pair.TookOver(out.From)
+	}
 	e.frames = durable.Open(durable.Config{
 		Self: e.self, Plan: p, Env: e.env, Clock: e.clock, Pacer: e.pacer, Log: e.log, Records: e.records, Events: e.shelf, DiskSpace: e.diskSpace, PlanStalled: e.planStalled,
 		Sums: func() *usage.Table { return e.desk.Usage }, Home: e.quota.HomeLeader, Witnesses: e.quota.TakeWitnesses, Bypassed: e.forbidResuming, Mirror: e.mirror(),

@@ -29,7 +29,7 @@ type half struct {
 	yielded  bool            // A start has found that it could only break, and the log has not been replaced since.
 	givenUp  *unit.RunNumber // An operator has done without the other machine's log, and the next shift is to know.
 	ceded    unit.RunNumber  // The next shift is to know this too. See wire.Mirrored.
-	putBack  *unit.Time      // Likewise, until the edge has broken for it.
+	putBack  *unit.Time      // Likewise, until a leader has refilled the log.
 	leaving  bool
 	relieved bool // It is stopping, and the other machine has the edge.
 }
@@ -96,9 +96,11 @@ func (r *Runner) ReceivePartner(from unit.NodeID, m wire.Message) {
 		if !r.owesLastAnswers() { // Otherwise the next beat tells it again.
 			r.makeWay()
 		}
-	case r.edge != nil && r.edge.mustBreakFor(m):
-		r.env.Note("an operator has declared that the disk of the edge's other machine was put back, so this one may have gone back too")
-		r.DeclarePutBack()
+	case r.edge != nil && r.edge.mustBreakFor(m): // That machine gets no frame until then, since a refill uses its declaration up.
+		if !r.edge.frames.IsClosing() {
+			r.env.Note("an operator has declared that the disk of the edge's other machine was put back, so this one may have gone back too")
+			r.DeclarePutBack()
+		}
 	case r.judging != nil:
 		r.judging.HearOtherHalf(m)
 		r.heedVerdict()
@@ -120,11 +122,11 @@ func (r *Runner) ReceivePartner(from unit.NodeID, m wire.Message) {
 	}
 }
 
-// mustBreakFor reports whether the other machine is declared put back, and no break of this log has answered that.
+// mustBreakFor reports whether the other machine is declared put back, and neither a break of this log nor what this process has seen answers that.
 // The two disks may have gone back together, and be declared in turn, each to copy the other's equally old log.
 func (e *Edge) mustBreakFor(message wire.Message) bool {
 	m, ok := message.(*wire.Mirrored)
-	return ok && m.PutBack != nil && e.state.Breaks.PutBackAt <= *m.PutBack && !e.frames.IsClosing()
+	return ok && m.PutBack != nil && e.state.Breaks.PutBackAt <= *m.PutBack && !e.pair.SawGoBack(m)
 }
 
 // keepRefusal passes an entry of the boot mark on to the next run, be that in this process or on the other machine.
@@ -222,7 +224,7 @@ func (r *Runner) followLeader() {
 	if r.starting == nil {
 		r.state, r.half.yielded = s.Log().State, r.half.yielded && !s.Followed()
 	}
-	if r.half.putBack != nil && s.Followed() && s.Whole() && s.Log().State.Breaks.PutBackAt > *r.half.putBack {
+	if r.half.putBack != nil && s.Followed() && s.Whole() {
 		r.half.putBack, s.PutBack = nil, nil
 	}
 	if r.starting == nil && !s.Led() && s.Settled() {

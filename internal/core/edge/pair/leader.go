@@ -85,6 +85,9 @@ type Leader struct {
 	has     unit.Position // A log that was fit has synced this much.
 	filling bool          // The stream has replaced the standby's log, and has yet to come to a trim.
 
+	had     unit.Position // The other machine had synced this much when this process took over from it.
+	excused wire.Shift    // This shift's disk was seen to go back.
+
 	beatAt          unit.Mono
 	silent, lagging int // For so many beats the standby has said nothing, and has not kept up.
 	probationEnds   unit.Mono
@@ -109,6 +112,18 @@ func (l *Leader) Resume(s Stance) {
 	} else if l.partner != nil { // No pairing may begin at the position of a frame that the last process has sent and lost.
 		l.c.Log.Touch()
 	}
+}
+
+// TookOver is for a process that followed the other machine's log up to a mark.
+func (l *Leader) TookOver(end unit.Mark) { l.had = max(end.In(end.Run), MostAhead) - MostAhead }
+
+// SawGoBack reports whether the other machine lacks frames which this process knows it to have synced.
+// That disk has then gone back while this machine ran, and so without this one.
+func (l *Leader) SawGoBack(m *wire.Mirrored) bool {
+	if m.End != (unit.Mark{}) && m.End.In(m.End.Run) < max(l.had, l.has) {
+		l.excused = m.Shift
+	}
+	return l.excused == m.Shift
 }
 
 // Begin is for a run that home has checked in.

@@ -159,6 +159,11 @@ func (s *Standby) hearLeader(m *wire.Mirror) {
 	s.owes = s.owes || m.For == 0 || m.For == s.c.Shift && len(m.Parts) == 0 // An answer would draw the frames away from a twin that they are for.
 	switch has, _ := s.points(); {
 	case m.For != s.c.Shift:
+	case len(m.Parts) > 0 && s.filling && s.keeps && s.lacksRoom(): // A frame that did not fit would hold up the erasure for good.
+		if !m.Waits && m.After == s.has {
+			s.beginRefill(m)
+			s.has, s.owes = wire.Point{}, true
+		}
 	case m.After != has, has == wire.Point{} && !m.Afresh, s.c.Unsaved() > len(s.unsaved):
 		s.owes, s.refuse = true, m.Attempt
 	case m.Afresh && m.Waits && s.log.Marked: // Any copy of that log passes for complete, so home must strike this machine off first.
@@ -192,7 +197,7 @@ func (s *Standby) take(m *wire.Mirror) {
 func (s *Standby) beginRefill(m *wire.Mirror) {
 	clear(s.unsaved)
 	hasLog := s.filling && s.keeps || !s.filling && len(s.log.State.Lineage) > 0
-	if s.keeps = hasLog && s.allowsMended() && (m.Waits || !s.crowded); !s.keeps {
+	if s.keeps = hasLog && s.allowsMended() && (m.Waits || !s.lacksRoom()); !s.keeps {
 		s.write(record.Erasure(), written{}, m.Twice)
 	} else {
 		if !s.fit && !s.filling && s.log.Refuted.Why == "" { // The boot mark is about to vouch for the disk.
@@ -204,6 +209,9 @@ func (s *Standby) beginRefill(m *wire.Mirror) {
 	s.log, s.unreplayed, s.filling, s.fit, s.synced = s.c.Empty(), nil, true, false, wire.Point{}
 	s.log.State.Witnessed = witnessed
 }
+
+// lacksRoom reports whether the disk may fill with the frames that a leader can have on their way.
+func (s *Standby) lacksRoom() bool { return s.c.Space != nil && s.c.Space().Spare < 2*windowBytes }
 
 var replaced = record.Refutation{Why: "the log could not be proven complete, and the edge's other machine had begun to replace it"}
 

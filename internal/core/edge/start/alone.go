@@ -26,6 +26,9 @@ func (m *Machine) keepsAccounts() bool {
 func (m *Machine) reviewQuestions() {
 	m.asksEarly = m.asksEarly || m.phase <= judging && m.keepsAccounts()
 	m.asksOtherHalf = m.asksEarly && m.c.Partner != nil && m.plan.Allows(plan.MendedFeatures)
+	if m.asksEarly && m.search != nil {
+		m.search.OnlyAsk()
+	}
 }
 
 // aloneAt is when the edge may go on without a verdict, or Never. After a crash of such a run the witnesses have had their time already.

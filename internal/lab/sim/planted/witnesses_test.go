@@ -11,7 +11,7 @@ var witnessBugs = []bug{
 	{"a start forgets the evidence against its log", check.UnbackedQuota, "TestTheBootMarkRemembersThatALogWasFoundShort",
 		"edge/start/start.go", "markObjects && !own.Closed", "!BUG && markObjects && !own.Closed"},
 	{"no backup need vouch", check.UnbackedQuota, "TestEitherKindOfWitnessRefutesATrustedDisk",
-		"backup/search.go", "heard = append(heard, b.said.Heard)", "if !BUG { heard = append(heard, b.said.Heard) }"},
+		"backup/search.go", "heard = append(heard, said.Heard)", "if !BUG { heard = append(heard, said.Heard) }"},
 	{"a report has no position", check.UnbackedQuota, "TestEitherKindOfWitnessRefutesATrustedDisk",
 		"edge/quota/account.go", "r.Pos = max(q.log.Synced(), a.gate)", "if !BUG { r.Pos = max(q.log.Synced(), a.gate) }"},
 	{"a backup confirms what it has not synced", check.NeedlessBreak, "TestAClosedLogOutlivesItsBackupsPower",

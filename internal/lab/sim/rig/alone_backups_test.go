@@ -85,18 +85,35 @@ func TestWhatAnEdgeAnswersAloneOutlastsItsDisk(t *testing.T) {
 	}
 }
 
-// Its start has sealed the first backup, and waits a second for the other.
-func TestAnEdgeThatHasGoneOnAloneShipsPastItsOwnSeal(t *testing.T) {
+// numberAlone has the edge go on alone, and then hear its home. Its start has a number and the first backup's word, and waits a second for the other.
+func (c *outpost) numberAlone() {
+	c.onlyReaches(c.backups()[0])
+	c.reboot(time.Second)
+	usual, numbered, heard := c.Net.Blocked, false, false
+	c.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+		numbered = numbered || is[*wire.Register](m)
+		heard = heard || numbered && is[*wire.Sealed](m)
+		return m.Class() == wire.ClassBackup && usual(from, to, m)
+	}
+	c.within(5*time.Second, "a backup answers the numbered start", func() bool { return heard })
+}
+
+func TestAnEdgeThatGoesOnAloneAfterAnUnfinishedStartStillShips(t *testing.T) {
 	atEitherOutpost(t, func(c *outpost) {
+		c.numberAlone()
 		c.onlyReaches(c.backups()[0])
 		c.reboot(time.Second)
-		usual, sealed := c.Net.Blocked, false
-		c.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
-			said, ok := m.(*wire.Sealed)
-			sealed = sealed || ok && said.Number != 0
-			return m.Class() == wire.ClassBackup && usual(from, to, m)
-		}
-		c.within(5*time.Second, "a backup is sealed", func() bool { return sealed })
+		admitted := c.small()
+		c.obtain(time.Second, "it admits", c.id, admitted)
+		c.Run(2 * time.Second)
+		c.loseDisk()
+		c.expectLive(admitted)
+	})
+}
+
+func TestAnEdgeThatHasGoneOnAloneShipsWhileItAwaitsItsVerdict(t *testing.T) {
+	atEitherOutpost(t, func(c *outpost) {
+		c.numberAlone()
 		admitted := c.small()
 		c.obtain(tick, "it admits", c.id, admitted)
 		c.Run(200 * time.Millisecond)
@@ -146,4 +163,17 @@ func TestTheCopyOfWhatASnapshotWritesAloneOutranksNoOther(t *testing.T) {
 		c.loseDisk()
 		c.expectLive(later)
 	})
+}
+
+func TestKnownIssueWhatAnEdgeAnswersAloneBeforeFinishUpgradeGoesWithItsDisk(t *testing.T) {
+	scriptOn(t, outposts(plan.TrustAlways), 1, func(s *stage) {
+		c := s.outpost()
+		c.onlyReaches(c.backups()...)
+		c.reboot(time.Second)
+		admitted := c.small()
+		c.obtain(time.Second, "it admits", c.id, admitted)
+		c.Run(2 * time.Second)
+		c.loseDisk()
+		c.knownIssue(c.get(c.id, admitted.ID).Outcome != call.OK, "an admit goes with the disk, though both backups were in reach")
+	}, func(s *stage) { s.Plan().Features = plan.GrowthFeatures })
 }

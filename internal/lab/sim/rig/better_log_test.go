@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
+	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -166,6 +168,32 @@ func TestALogThatWasBeingReplacedIsThereForABreak(t *testing.T) {
 	})
 }
 
+// The disk has room until the refill has begun, and then none until the old log has gone.
+func TestAStandbyWithNoRoomForTwoLogsGivesItsOwnUp(t *testing.T) {
+	couples(t, plan.TrustNever, func(c *couple) {
+		full := false
+		c.Space = func(unit.NodeID) disk.Space {
+			if full {
+				return disk.Space{}
+			}
+			return disk.Space{Spare: 1 << 30}
+		}
+		c.keepMany()
+		c.strikeStandbyOff()
+		c.interruptRefill(func() { c.StartOn(c.standby) })
+		full, c.Net.Blocked = true, nil
+		c.Auditor = spy{wrote: func(m *world.Machine, log disk.LogID, f disk.Frame) {
+			if m == c.standby && log == rig.EdgeLog {
+				c.promise(!full || f.Base && f.Trim, check.Stuck, "a frame waits for room that only a later one can free")
+				full = false
+			}
+		}}
+		c.pairsAgain()
+		c.promise(!full, check.Stuck, "the standby has written nothing")
+		c.hasLostNothing(0)
+	})
+}
+
 // The boot mark vouches for a disk once a refill has begun on it.
 func TestAnOldLogThatOutlastsARefillIsStillOld(t *testing.T) {
 	couples(t, plan.TrustNever, func(c *couple) {
@@ -201,8 +229,8 @@ func TestACleanRebootOfAHalfThatWaitsForHomeCostsNothing(t *testing.T) {
 	})
 }
 
-// Otherwise a snapshot from that stop would take over without what the two have confirmed since.
-func TestAHalfThatHasStoppedSoConfirmsNothingUntilHomeHasPairedItAgain(t *testing.T) {
+// If it went on, a snapshot from that stop would take over without what the two have confirmed since.
+func TestKnownIssueACutOffPairWaitsForHomeIfItsStandbyIsStoppedWhileItsLeaderIsDown(t *testing.T) {
 	couples(t, plan.TrustNever, func(c *couple) {
 		heal := c.Isolate(c.site())
 		c.keep()
@@ -250,6 +278,54 @@ func TestAHalfThatIsDeclaredPutBackHasItsEdgeBreakOnce(t *testing.T) {
 			c.pairsAgain()
 			c.hasLostNothing(1)
 		})
+	})
+}
+
+func TestADeclaredHalfThatItsLeaderSawGoBackFencesNothing(t *testing.T) {
+	for name, leads := range map[string]bool{"the standby": false, "the leader": true} {
+		t.Run(name, func(t *testing.T) {
+			couples(t, plan.TrustAlways, func(c *couple) {
+				c.restoreHalf(leads)
+				c.hasLostNothing(0)
+			})
+		})
+	}
+}
+
+// restoreHalf puts one half's disk back by a few calls, and declares it. Something may befall the other before it starts.
+func (c *couple) restoreHalf(leads bool, meanwhile ...func()) {
+	leader, m := c.roles()
+	if leads {
+		m = leader
+	}
+	image := m.Disk.Image()
+	for range 3 {
+		c.keep()
+	}
+	m.PowerOff()
+	m.Disk.RollBack(image)
+	m.Disk.PutBack = true
+	c.Check.ExcuseOn(m)
+	c.serves(2*time.Second, "the other half serves")
+	for _, befall := range meanwhile {
+		befall()
+	}
+	c.StartOn(m)
+	c.Run(5 * time.Second)
+	c.pairsAgain()
+	c.promise(!m.Disk.PutBack, check.Stuck, "the declaration stands")
+}
+
+func TestKnownIssueADeclaredHalfFencesALeaderThatHasRestartedSince(t *testing.T) {
+	couples(t, plan.TrustAlways, func(c *couple) {
+		c.restoreHalf(false, func() {
+			c.own.Kill()
+			c.StartOn(c.own)
+			c.serves(2*time.Second, "the leader resumes")
+			c.Check.Insists(c.own)
+		})
+		c.hasLostNothing(1)
+		c.knownIssue(c.ShowsFence(pairedEdge), "a leader whose disk is sound is fenced")
 	})
 }
 

@@ -46,3 +46,19 @@ func TestKnownIssueTheOrderOfClassesLastsThroughOnlyOneBreak(t *testing.T) {
 		})
 	}
 }
+
+// The viewers' edge has no call, and still keeps a cushion for one.
+func TestKnownIssueARestoredCallLapsesBesideAnotherEdgesCushion(t *testing.T) {
+	const viewers, callers unit.NodeID = 0, 1
+	scriptOn(t, untrustedRanks(80*plan.Percent), 1, func(s *stage) {
+		s.sessions(50, "tv", "out", viewerRate, viewers)
+		calls := s.sessions(300, "emergency", "out", callRate, callers)
+		s.Machines[viewers].PowerOff()
+		s.Machines[callers].PowerOff()
+		s.Start(viewers)
+		s.Start(callers)
+		s.Run(sessionTTL + time.Second)
+		room := capacity - s.Books(core).Fenced - s.Carried(calls)
+		s.knownIssue(s.Carried(calls) < 300*callRate && room >= callRate && s.Share(viewers, core).Quota >= callRate, "a call lapses beside room that nobody uses")
+	})
+}

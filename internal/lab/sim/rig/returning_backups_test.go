@@ -38,19 +38,31 @@ func TestBackupsThatHomeKnowsAsStoppedAreFedWhileItIsAway(t *testing.T) {
 }
 
 // The other backup answers first, with a copy that reaches the point at which home knows this one to have stopped.
+func (e *estranged) breakBesideStoppedBackup(silentFor time.Duration) {
+	e.onlyWith(0)
+	e.Run(time.Minute)
+	usual := e.Net.Blocked
+	e.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool { return usual(from, to, m) || is[*wire.ListBackups](m) }
+	e.onlyWith(1)
+	id := e.viewers(e.id, 1)[0]
+	e.settle()
+	e.replace(e.keepers[1])
+	e.After(silentFor, func() { e.away = nil })
+	e.restart()
+	e.promise(e.get(e.id, id).Outcome == call.OK, check.Lost, "an admit goes with the disk, though a backup has it")
+}
+
 func TestABreakGivesAStoppedBackupTimeToAnswer(t *testing.T) {
-	inVillage(t, func(e *estranged) {
-		e.onlyWith(0)
-		e.Run(time.Minute)
-		usual := e.Net.Blocked
-		e.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool { return usual(from, to, m) || is[*wire.ListBackups](m) }
-		e.onlyWith(1)
-		id := e.viewers(e.id, 1)[0]
-		e.settle()
-		e.replace(e.keepers[1])
-		e.After(300*time.Millisecond, func() { e.away = nil })
-		e.restart()
-		e.promise(e.get(e.id, id).Outcome == call.OK, check.Lost, "an admit goes with the disk, though a backup that answers has it")
+	inVillage(t, func(e *estranged) { e.breakBesideStoppedBackup(300 * time.Millisecond) })
+}
+
+func TestKnownIssueABreakPassesOverAStoppedBackupThatIsSilentAgain(t *testing.T) {
+	knownBreach(t, village, check.Lost, func(s *stage, isSilent bool) {
+		var silentFor time.Duration
+		if isSilent {
+			silentFor = 5 * time.Second
+		}
+		s.estrange().breakBesideStoppedBackup(silentFor)
 	})
 }
 
