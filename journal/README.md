@@ -83,6 +83,7 @@ The [bug stories](bugs/README.md) have an index of their own, and [experiments](
 - [Where a paired answer waits](where-a-paired-answer-waits.md). Why an edge with a standby answers more slowly.
 - [Going on alone](going-on-alone.md). An edge that reboots while it is cut off goes on admitting. **Partly superseded** by the next entry.
 - [Asking all who may know](asking-all-who-may-know.md). Every start asks the backups and the other half, and no log is erased before a whole one has replaced it.
+- [Trying the starts](trying-starts.md). A second model attacked those fixes, and read the tests that they changed.
 - [Models for deciding alone](models-for-deciding-alone.md). The models that settled the rules for going on alone, and for `short_ttl`.
 - [A short horizon](a-short-horizon.md). `short_ttl` frees most of a silent edge's quota in minutes.
 - [An event lasts while any disk has it](events-on-any-disk.md). Readers borrow from peers, a standby keeps what has no room, and an edge keeps its own secret.

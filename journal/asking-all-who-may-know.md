@@ -29,7 +29,7 @@ A run that goes on alone bears the last numbered run's number. An old disk can w
 
 A keeper needs no third figure, since the edge writes over no copy of which its log lacks anything. It does need to know that a stalled stop's unsynced frames count for nothing against another run. `backup/rank.go` has both.
 
-The start seals the backups with its new number as soon as home answers, up to a second before its verdict. The run would have shipped nothing in that second, so it now ships under that number while its marks keep the old one.
+The start seals the backups with its new number as soon as home answers, up to a second before its verdict. The run would have shipped nothing in that second, so it first shipped under that number while its marks kept the old one. That [shut the next run out](bugs/an-unfinished-start-shut-the-next-run-out.md), and such a start now only asks.
 
 ## Backups that home knows as stopped
 
@@ -88,9 +88,9 @@ Nothing is added to a request's path. An edge that goes on alone ships as any ot
 - A break waits up to 700 ms for a stopped backup, and up to 2 s for a half that is silent.
 - A trusted half that led unpaired waits up to 2 s for the other after a power loss.
 - A standby's disk holds two logs during a refill, and a takeover in the midst of one rewrites the log.
-- Declaring one half fences its edge, which it used not to.
+- Declaring one half fences its edge, which it used not to, [unless the leader has seen that disk go back](bugs/a-declared-half-fenced-its-sound-leader.md).
 
 ## What stays
 
 - A half or a stopped backup that stays silent for that long is done without, and its log is then replaced. Waiting for it would stop every edge whose standby is down.
-- A start that has sealed the backups and loses power before its verdict cannot ship from its next run until home answers. To the backups it looks like a replaced machine. The window is a round trip, or a second if a witness is dark.
+- For a stopped backup that is a known issue, and no limit: waiting is possible, at that price.

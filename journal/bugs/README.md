@@ -285,6 +285,7 @@ A story is listed once, under the subject of its title.
 - [An edge never started while a late copy waited for an order](copy-waits-for-an-order.md)
 - [An edge that started while cut off forgot its backups' allowances](a-start-in-a-cut-forgot-the-allowance.md)
 - [An edge that went on alone copied nothing](a-lone-edge-copied-nothing.md)
+- [An unfinished start shut the next run out of its backups](an-unfinished-start-shut-the-next-run-out.md)
 - [An edge took its own pause for a backup's silence](pause-counts-as-a-backups-silence.md)
 - [An empty loan was served in place of a whole copy](empty-loan-hides-copy.md)
 - [An entry that had lapsed overruled a late copy](a-lapsed-entry-overruled-a-late-copy.md)
@@ -298,6 +299,9 @@ A story is listed once, under the subject of its title.
 - [Every stop exited with 0, and the disks that were then replaced held the only copies](exit-0-gives-up-the-last-copy.md)
 - [Former backups erased their copies before the new ones had any](former-backups-erase-early.md)
 - [Halves that were declared in turn fenced nothing](halves-declared-in-turn-fenced-nothing.md)
+- [A declared half fenced its sound leader](a-declared-half-fenced-its-sound-leader.md)
+- [A refill stuck beside the old log](a-refill-stuck-beside-the-old-log.md)
+- [A restored call lapses beside another edge's cushion](a-restored-call-lapses-beside-a-cushion.md) (open)
 - [Killed backups forgot what they had witnessed](killed-backups-forgot-what-they-witnessed.md)
 - [Members that were put back did not hear all that others knew](witness-speaks-too-soon.md)
 - [No refill fitted on equal small disks](no-refill-fitted-on-equal-disks.md)
