@@ -82,10 +82,11 @@ func (h *history) lowerHorizon(to unit.Time) {
 }
 
 // reclaimOnFastClocks puts the clocks half a minute ahead, and later takes the quota of edge 1, whose horizon is a minute off.
-func (h *history) reclaimOnFastClocks(maxTTL, after time.Duration) {
+func (h *history) reclaimOnFastClocks(maxTTL, shown, after time.Duration) {
 	h.plan.MaxTTL = maxTTL
 	h.checker.ClocksRunAhead(30 * time.Second)
 	h.Run(after)
+	h.edge.Clock.Now = h.Time().Add(shown)
 	h.commit(60, 0)
 }
 
@@ -345,9 +346,10 @@ var histories = []story{
 	}},
 	{"quota taken from under a reservation", check.EarlyReclaim, func(h *history) { h.commit(49, 40) }},
 	{"a silent edge reclaimed before its horizon", check.EarlyReclaim, func(h *history) { h.Run(59 * time.Second); h.commit(60, 0) }},
-	{"the same after clocks have run ahead", check.EarlyReclaim, func(h *history) { h.reclaimOnFastClocks(time.Minute, 59*time.Second) }},
-	{"before the true time of a horizon that they stated", check.EarlyReclaim, func(h *history) { h.reclaimOnFastClocks(20*time.Second, 29*time.Second) }},
-	{"after that", "", func(h *history) { h.reclaimOnFastClocks(20*time.Second, 31*time.Second) }},
+	{"the same after clocks have run ahead", check.EarlyReclaim, func(h *history) { h.reclaimOnFastClocks(time.Minute, 30*time.Second, 59*time.Second) }},
+	{"before the true time of a horizon that they stated", check.EarlyReclaim, func(h *history) { h.reclaimOnFastClocks(20*time.Second, 30*time.Second, 29*time.Second) }},
+	{"after that", "", func(h *history) { h.reclaimOnFastClocks(20*time.Second, 30*time.Second, 31*time.Second) }},
+	{"then too, by a steward whose own time is right", check.EarlyReclaim, func(h *history) { h.reclaimOnFastClocks(20*time.Second, 0, 31*time.Second) }},
 	{"a horizon that is lowered", check.EarlyReclaim, func(h *history) { h.lowerHorizon(h.expires) }},
 	{"a closed run's horizon lowered to its last expiry", "", func(h *history) { h.close(); h.lowerHorizon(h.expires) }},
 	{"a closed run's horizon lowered past that", check.EarlyReclaim, func(h *history) { h.close(); h.lowerHorizon(h.expires - 1) }},

@@ -15,7 +15,7 @@ var aloneBugs = []bug{
 	{"a stalled trusted disk's close reaches the backups", check.UnbackedQuota, "TestAStalledTrustedDisksCloseCountsNowhere",
 		"edge/durable/close.go", "case l.Plan.LeaseOf(l.Self) == 0:", "case BUG || l.Plan.LeaseOf(l.Self) == 0:"},
 	{"a log ranks by what it has written alone", check.Altered, "TestWhatASnapshotWritesAloneOutranksNoBackup",
-		"lineage/lineage.go", "return l[:len(l)-l.Alone()].Head()", "if BUG { return l.Head() }; return l[:len(l)-l.Alone()].Head()"},
+		"backup/rank.go", "s.forks[alone.Run] = runs.Numbered()", "if !BUG { s.forks[alone.Run] = runs.Numbered() }"},
 	{"a fence ends within its lease", check.UnbackedQuota, "TestAFenceEndIsRefusedWithinTheLeaseAndNotKept",
 		"edge/quota/fences.go", "old.Allows(leased); err != nil", "old.Allows(leased); err != nil && !BUG"},
 }
