@@ -4,14 +4,14 @@ A model tester tried three fixes: [the room for moved traffic](room-for-moved-tr
 
 ## What was run
 
-A script drove three edges and three steward machines through random cuts, repairs, kills, power losses and partitions. After each step an edge booked all that it could, and the script added up the real traffic on the real routes. Nine runs of two minutes had 483 steps. The last four had the fix below.
+A script drove three edges and three steward machines through random cuts, repairs, kills, power losses and partitions. After each step an edge booked all that it could, and the script added up the real traffic on the real routes. Thirteen runs of two minutes had 953 steps. The last eight had the fix below.
 
 | Runs | Outcome |
 | --- | --- |
-| Outages, `apply` and `protect` lists, with trusted and untrusted disks (seven) | No link was overbooked. Once all was mended, only fences and their room were withheld. |
+| Outages, `apply` and `protect` lists, with trusted and untrusted disks, and two with classes (eleven) | No link was overbooked. Once all was mended, only fences and their room were withheld. |
 | 0.9.0 and this release mixed, at feature version 8 (two) | Others book the room of stranded traffic, up to 1,200 Mbps of 1,000. That part of the fix begins at `finish-upgrade`. No command failed. |
 
-The script for `attest all` held. The end of a declared outage and the race of two `apply` commands were only read, and nothing was found. Pairs, classes and groups were not in these runs.
+A pair's stranded film kept its room through a takeover, on both kinds of disk, and its release freed that. In 28 rounds of overlapping `link-down` and `link-up` commands beside restarts, half of them with mixed releases, the last word always decided the outage. The earlier scripts for `attest all`, a refounding and two `apply` commands held. Groups, class limits and lost disks were not in the random runs.
 
 ## Finds
 

@@ -14,7 +14,7 @@
 | Freeze the whole ceiling, as for a steward that does not answer. | Argued only. Every reroute would recall all slack of the new links and call them full. |
 | Hold back grants, recall nothing, and let moves through (chosen). | The other edge now books 240 Mbps. Requests that wait are served, and slack can be spent as before. |
 
-**Cost.** With every edge in touch, new requests get no more quota of the new links for a round trip. With a silent one that lasts about 0.3 s, and costs one more plan. It lasts longer if `core-s1` or the old link's steward loses its leader in that moment. The field is new at feature version 9, so the fix begins at `finish-upgrade`. The simulator's `primetime` has the same admits, false rejects and messages as before, but its cuts make no detour.
+**Cost.** With every edge in touch, new requests get no more quota of the new links for a round trip. With a silent one that lasts about 0.3 s, and costs one more plan. It lasts longer if `core-s1` or the old link's steward loses its leader in that moment. On real processes a large request was admitted after 0.38 s, and after 3.6 s when that leader was killed. The field is new at feature version 9, so the fix begins at `finish-upgrade`. The simulator's `primetime` has the same admits, false rejects and messages as before, but its cuts make no detour.
 
 **What stays.** A `link-down` makes no detour for a protected path on one of whose links the edge holds nothing. An edge that cannot hear the declared link's steward could be granted that link afterwards, and is copied within 5 s. That was only argued.
 
