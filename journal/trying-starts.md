@@ -19,7 +19,8 @@ Writing the note only if the leader fell silent without hanging up would bring t
 ## What held
 
 - Five storms of 170 s on a pair with 40,000 reservations, on trusted and untrusted disks, after the fixes above. They had 232 faults: halves that were restored and declared, wiped, paused, powered off, and crashed in their refills. None of 30,000 admits was lost, and nothing broke. The last two also checked 5,900 releases.
-- A lone edge that ships to backups of 0.9.0, with no steward machines. It then lost its disk and started as either release, or kept its disk and went back to 0.9.0. `finish-upgrade` in the midst of this was not tried.
+- A lone edge that ships to backups of 0.9.0, with no steward machines. It then lost its disk and started as either release, or kept its disk and went back to 0.9.0.
+- Two more storms, with 59 faults, in which each process started as 0.9.0 or as this release by lot, and the upgrade was then finished. None of 9,000 admits was lost, no release was undone, and nothing broke.
 - A refill with 0.2 or 1 MiB free, where the book had at most doubled.
 - The stopped standby's story with `SIGUSR2`, and on trusted disks.
 - 200 chaos seeds of going on alone, and 249 of 250 with pairs.
