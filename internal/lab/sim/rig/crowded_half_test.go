@@ -11,24 +11,28 @@ import (
 	"headroom/internal/lab/sim/world"
 )
 
-// crowdedCouples lets a story have other files take a machine's free space. Its log keeps enough to end reservations.
+// crowdable lets a story have other files take a machine's free space. Its log keeps enough to end reservations.
+func (c *couple) crowdable() map[unit.NodeID]bool {
+	crowded := map[unit.NodeID]bool{}
+	c.Space = func(id unit.NodeID) disk.Space {
+		if crowded[id] {
+			return disk.Space{Spare: 350 << 10}
+		}
+		return disk.Space{Spare: 1 << 40}
+	}
+	for _, id := range c.site() {
+		c.Machines[id].Kill()
+		c.Machines[id].HangUp()
+		c.Start(id)
+		c.Run(time.Second)
+		c.pairsAgain()
+	}
+	return crowded
+}
+
 func crowdedCouples(t *testing.T, story func(c *couple, crowded map[unit.NodeID]bool)) {
 	couples(t, plan.TrustNever, func(c *couple) {
-		crowded := map[unit.NodeID]bool{}
-		c.Space = func(id unit.NodeID) disk.Space {
-			if crowded[id] {
-				return disk.Space{Spare: 350 << 10}
-			}
-			return disk.Space{Spare: 1 << 40}
-		}
-		for _, id := range c.site() {
-			c.Machines[id].Kill()
-			c.Machines[id].HangUp()
-			c.Start(id)
-			c.Run(time.Second)
-			c.pairsAgain()
-		}
-		story(c, crowded)
+		story(c, c.crowdable())
 		c.hasLostNothing(0)
 	})
 }

@@ -1,0 +1,62 @@
+package rig_test
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/check"
+)
+
+// The leader has yet to learn that home is out of reach, and stands down for a standby that cannot take over.
+func TestKnownIssueADiskThatFillsJustAfterACutStopsAPair(t *testing.T) {
+	knownBreach(t, pairedNetwork(plan.TrustAlways), refused, func(s *stage, soon bool) {
+		c := coupleOn(s)
+		crowded := c.crowdable()
+		c.Run(3 * time.Second)
+		c.Isolate(c.site())
+		if c.Run(100 * tick); !soon {
+			c.Run(8 * time.Second)
+		}
+		crowded[c.Serving(pairedEdge).ID] = true
+		renewed := false
+		for end := c.Now() + 15*time.Second; c.Now() < end; c.Run(100 * tick) {
+			counts := c.Now() > end-5*time.Second
+			for _, id := range c.site() {
+				c.AskOn(c.Machines[id], call.Request{Op: call.Extend, ID: c.kept[0], TTL: quarterHour}, func(a *call.Answer) { renewed = renewed || counts && a.Outcome == call.OK })
+			}
+		}
+		c.promise(renewed, refused, "neither half renews")
+	})
+}
+
+// The leader leaves the offer of its slack to its successor, which is stopped before it has checked in.
+func TestKnownIssueHalvesThatAreStoppedTogetherFreezeTheirSlack(t *testing.T) {
+	knownBreach(t, pairedNetwork(plan.TrustAlways), refused, func(s *stage, together bool) {
+		c := coupleOn(s)
+		c.ask(pairedEdge, call.Request{Op: call.Release, ID: c.kept[0]})
+		c.Run(time.Second)
+		c.own.Stop(nil)
+		if c.Run(15 * tick); !together {
+			c.Run(time.Second)
+		}
+		c.stop(c.standby.ID)
+		c.Run(15 * time.Second)
+		quota, _ := c.held(pairedEdge)
+		c.promise(quota == 0, refused, "an edge with no reservation holds quota 15 s after a clean stop")
+	})
+}
+
+func TestKnownIssueARestartSignalDoesNotSayThatTheFolderHasTheOnlyCopy(t *testing.T) {
+	knownBreach(t, outposts(plan.TrustAlways), check.Lost, func(s *stage, restarts bool) {
+		c := s.outpost()
+		c.cutOff()
+		c.obtain(time.Second, "an admit that no backup has", c.id, c.request("out", unit.Mbps, outpostTTL))
+		if restarts {
+			c.m.Do(c.Node(c.id).LeaveLogOpen)
+		}
+		c.promise(c.stopKeeps(c.id), check.Lost, "the stop says that other nodes have everything")
+	})
+}
