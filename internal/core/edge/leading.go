@@ -30,6 +30,7 @@ func (e *Edge) reviewPair(now unit.Mono) unit.Mono {
 
 func (e *Edge) flushAccounts(now unit.Mono) unit.Mono {
 	if e.pair.Muted() {
+		e.quota.Mark()
 		return unit.Never
 	}
 	return e.quota.Flush(now)

@@ -96,6 +96,15 @@ func (m *accountMark) note(s *Share) {
 	}
 }
 
+// Mark stands in for Flush while the run must say nothing. It may still hear a grant, and spend that.
+func (q *Accounts) Mark() {
+	for _, a := range q.accounts {
+		if a.epoch != 0 {
+			q.markAccount(a)
+		}
+	}
+}
+
 // markAccount writes what has changed of an account. The log's next frame gets the same.
 func (q *Accounts) markAccount(a *account) {
 	for _, p := range a.mark.pages {
