@@ -481,6 +481,10 @@ A story is listed once, under the subject of its title.
 - [A replaced half never exited, and stalled its pair](a-replaced-half-stalled-its-pair.md)
 - [A replaced leader passed for the standby](a-replaced-leader-passed-for-the-standby.md)
 - [An old machine evicted its replacement](an-old-machine-evicted-its-replacement.md)
+- [An old machine stayed while its successor led home](an-old-machine-never-reached-home.md)
+- [A `chown` made an old machine the newer one](a-chown-made-an-old-machine-the-newer.md)
+- [Two replaced halves evicted the new pair](two-replaced-halves-evicted-the-new-pair.md)
+- [A resumed leader spent a grant that it had not marked](a-muted-leader-spent-an-unmarked-grant.md)
 - [Twins with one number lost what the backups had](twins-with-one-number.md)
 - [Two machines both reached the position of a pairing](two-machines-reached-one-pairing.md)
 - [A run could never pair, because its home had not numbered it](home-had-not-numbered-the-run.md)

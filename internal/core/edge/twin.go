@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -17,9 +18,11 @@ const twinWait = 500 * time.Millisecond
 
 // twin is what a process knows of another machine with its node's name.
 type twin struct {
-	suspected bool          // Home has named a later run under this name, and the node has yet to ask, which takes a trusted clock.
-	waitUntil unit.Mono     // No start takes a number before then.
-	home      []unit.NodeID // This leader has last answered a start, if any has.
+	suspected bool           // Home has heard more than the log has, and the node has yet to ask, which takes a trusted clock.
+	outrunBy  unit.RunNumber // This run of the edge is the last that has raised a half's suspicion.
+	askUntil  unit.Mono      // It waits for an answer until then,
+	waitUntil unit.Mono      // and until then for a twin that has run lately.
+	home      []unit.NodeID  // This leader has last answered a start, if any has.
 }
 
 // suspectTwin takes home's answer to a start from a disk that has stayed in its place.
@@ -29,8 +32,16 @@ func (r *Runner) suspectTwin(from unit.NodeID, message wire.Message) {
 		return
 	}
 	r.twin.home = []unit.NodeID{from}
-	if s := r.start(); s != nil && s.Register() == nil && r.disk.Stayed() && len(r.state.Lineage) > 0 {
-		r.twin.suspected = r.twin.suspected || m.Newest.Number > s.Newest() && r.isTwins(m)
+	s := r.start()
+	if s == nil || s.Register() != nil || !r.disk.Stayed() && r.disk.Origin != disk.Touched || len(r.state.Lineage) == 0 {
+		return
+	}
+	if m.Newest.Number > s.Newest() && r.isTwins(m) {
+		r.twin.suspected = true
+	}
+	// A half's successor may be the standby, and so have no run to its name.
+	if r.standby != nil && m.Heard.Number > r.twin.outrunBy && m.Heard.Compare(r.state.Lineage.Head()) > 0 {
+		r.twin.suspected, r.twin.outrunBy = true, m.Heard.Number
 	}
 }
 
@@ -41,11 +52,19 @@ func (r *Runner) isTwins(m *wire.Register) bool {
 
 // awaitsTwin reports whether a start waits to hear of a newer machine with its name.
 func (r *Runner) awaitsTwin() bool {
-	if r.twin.suspected && r.clock.Trusted() {
-		r.twin.suspected = false
-		r.AwaitTwin(twinWait)
+	if r.standby != nil && r.standby.Led() && r.starting == nil { // The leader would tell it of a twin, and brings its log up to date.
+		r.twin.suspected, r.twin.outrunBy, r.twin.askUntil = false, 0, 0
 	}
-	return r.twin.suspected || r.clock.Mono() < r.twin.waitUntil
+	if r.twin.suspected && r.clock.Trusted() {
+		r.twin.suspected, r.twin.askUntil = false, r.clock.Mono().Add(twinWait)
+	}
+	return r.twin.suspected || r.clock.Mono() < max(r.twin.askUntil, r.twin.waitUntil)
+}
+
+// AwaitsNumber reports whether home is slow to number a start. Its leader may be a newer machine with this name, which no start can reach.
+func (r *Runner) AwaitsNumber() bool {
+	s := r.start()
+	return s != nil && s.Register() == nil && r.clock.Mono().Sub(r.started) > twinWait
 }
 
 // ShowsOften reports whether a twin must be found at once. One with a standby's name takes the leader's frames away from it.
@@ -65,12 +84,12 @@ func (r *Runner) Supplant() {
 }
 
 // TwinHearers lists the nodes through which two machines with this node's name would learn of each other. The other half
-// is always one. The rest are for a node whose disk has a predecessor, or may have a successor, unless it is paired.
-func (r *Runner) TwinHearers(hasPredecessor bool) (hearers []unit.NodeID) {
+// is always one, but may have been replaced too. The rest are for a node that may have a successor, or asks for them.
+func (r *Runner) TwinHearers(all bool) (hearers []unit.NodeID) {
 	if partner, has := r.plan.Partner(r.machine); has {
 		hearers = append(hearers, partner)
 	}
-	if r.standby != nil && r.standby.Led() || r.edge != nil && r.edge.pair.Paired() || !hasPredecessor && !r.awaitsTwin() {
+	if !all && !r.awaitsTwin() {
 		return hearers
 	}
 	others := r.plan.Nodes[r.self].Backups

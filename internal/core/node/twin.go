@@ -23,6 +23,7 @@ const (
 type twins struct {
 	heard      map[unit.NodeID]wire.Alive
 	shownAt    unit.Mono
+	widelyAt   unit.Mono // An edge that has a predecessor, or no number, next tells all its hearers then.
 	supplanted bool
 }
 
@@ -51,7 +52,12 @@ func (n *Node) showAlive() unit.Mono {
 // twinHearers are the next few machines, for a steward machine.
 func (n *Node) twinHearers() (hearers []unit.NodeID) {
 	if n.edge != nil {
-		return n.edge.TwinHearers(n.host.Came() >= plan.FirstFounding)
+		now := n.clock.Mono()
+		widely := (n.host.Came() >= plan.FirstFounding || n.edge.AwaitsNumber()) && now >= n.twins.widelyAt
+		if widely {
+			n.twins.widelyAt = now.Add(alivePeriod - oftenPeriod)
+		}
+		return n.edge.TwinHearers(widely)
 	}
 	others := slices.DeleteFunc(n.Plan().Hosts(), func(id unit.NodeID) bool { return id == n.self })
 	next, _ := slices.BinarySearch(others, n.self)

@@ -30,7 +30,7 @@ type Hosting struct {
 
 	Obeyed disk.Finding `pb:"6" since:"8"` // Every replica that was here at this declaration of a put-back is discarded.
 
-	// Came is what Born was before a witness found the disk out of date. That also befalls a machine which has been replaced, and makes it no newer.
+	// Came is what Born was before the disk was touched, or a witness found it out of date. That also befalls a machine which has been replaced, and makes it no newer.
 	Came unit.Time `pb:"7" since:"9"`
 
 	Promised []unit.Generation `pb:"8" since:"9"` // Orders to refound the Arbiter have had these, the latest last.
@@ -91,7 +91,9 @@ func (h *Host) recoverHosting(c disk.Contents) error {
 		}
 	}
 	if wentBack {
-		s.Came = 0
+		if s.Came = h.Came(); h.Origin != Overwritten { // That is still the same machine.
+			s.Came = 0
+		}
 		h.forgetAge()
 	}
 	return nil

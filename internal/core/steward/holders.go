@@ -21,7 +21,7 @@ func (l *leader) mayStart(edge, machine unit.NodeID, m *wire.TakeNumber, forgott
 	case !holders.Has(edge, machine):
 		return false
 	}
-	return ground == wire.OtherAgrees || ground == wire.OtherSilent && l.knowsHolders(edge, forgotten) && !l.lacksHeard(edge, m.End)
+	return (ground == wire.OtherAgrees || ground == wire.OtherSilent && l.knowsHolders(edge, forgotten)) && !l.lacksHeard(edge, m.End)
 }
 
 // lacksHeard reports whether a log cannot be a holder's. A machine that has been replaced has a holder's name, but not its log.

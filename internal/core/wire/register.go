@@ -28,7 +28,7 @@ type TakeNumber struct {
 	Proof proof.Tag `pb:"5" since:"6"` // It is the Promise's.
 
 	Ground Ground     `pb:"6" since:"8"`
-	End    *unit.Mark `pb:"7" since:"9"` // The log that the sender would go on from ends here, if its ground is OtherSilent.
+	End    *unit.Mark `pb:"7" since:"9"` // The log that the sender would go on from ends here. Home refuses a half if it has heard of more.
 }
 
 // Register answers a TakeNumber with all that home has committed of the edge.

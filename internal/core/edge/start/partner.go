@@ -77,8 +77,8 @@ func (m *Machine) Newest() unit.RunNumber { return m.seen }
 
 // noteRival keeps a start from asking again on a ground that is older than the run which it would supersede.
 func (m *Machine) noteRival(message wire.Message) {
-	if r, ok := message.(*wire.Register); ok && m.phase == numbering && r.Newest.Number > m.seen && r.Newest.ID != m.run.ID {
-		if m.c.Partner != nil {
+	if r, ok := message.(*wire.Register); ok && m.phase == numbering && r.Newest.ID != m.run.ID {
+		if m.c.Partner != nil && r.Newest.Number > m.seen {
 			m.c.Partner.Outdated(r.Newest.Number)
 		}
 		m.reviewGround()

@@ -61,6 +61,7 @@ type witnesses struct {
 	marked   unit.Mark      // A run got this far on this machine, in this boot.
 	seen     unit.RunNumber // This is the highest that is known to have been given.
 	told     unit.Mark      // Home has heard of this much, as it said with that.
+	outrun   bool           // It has heard past the disk's log, as the start knows.
 	ground   wire.Ground
 	holders  *wire.Halves // Home has last named these.
 
@@ -220,15 +221,21 @@ func (w *witnesses) hearRegister(now unit.Mono, from unit.NodeID, m *wire.Regist
 		w.register, w.search, w.waitUntil = m, backup.NewSearch(now, w.env, w.plan, m), max(w.waitUntil, now.Add(leastWait))
 	case m.Newest.Number > w.seen:
 		w.home.Follow(from, m.Term, m.Voters)
-		w.seen, w.told = m.Newest.Number, m.Heard
+		w.seen, w.told, w.outrun = m.Newest.Number, m.Heard, w.lacks(m.Heard)
+		w.takeNumber(from, run)
+	case !w.outrun && w.lacks(m.Heard):
+		w.outrun = true
 		w.takeNumber(from, run)
 	}
 }
 
+func (w *witnesses) lacks(heard unit.Mark) bool { return heard.Compare(w.own.Lineage.Head()) > 0 }
+
 func (w *witnesses) takeNumber(at unit.NodeID, run unit.RunID) {
 	last := w.own.Witnessed.Of(w.home.Group)
 	m := &wire.TakeNumber{Group: w.home.Group, Run: run, Seen: w.seen, Ground: w.ground, Promise: last.Promise, Proof: last.PromiseProof}
-	if w.ground == wire.OtherSilent && w.plan.Allows(plan.MendedFeatures) {
+	// Two replaced halves may agree, so neither gets a number before it knows that its log is out of date, and has asked for a twin.
+	if (w.ground == wire.OtherSilent || w.ground == wire.OtherAgrees && !w.outrun) && w.plan.Allows(plan.MendedFeatures) {
 		m.End = new(w.own.Lineage.Head())
 	}
 	w.env.Send(at, m)

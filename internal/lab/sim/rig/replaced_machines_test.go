@@ -1,6 +1,7 @@
 package rig_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -43,6 +44,21 @@ func TestAnEdgeThatWasReplacedWhileOffStaysOut(t *testing.T) {
 	}
 }
 
+// A chown or a relabelling looks like this.
+func TestAnOldMachineWhoseFolderIsTouchedStaysOut(t *testing.T) {
+	scriptOn(t, network, 2, func(s *stage) {
+		old, next := s.succeed(s.Others(s.leaderOf(core))[0])
+		s.Run(2 * time.Second)
+		for range 2 {
+			old.Disk.Overwrite(old.Disk.Image())
+			s.StartOn(old)
+			s.Run(3 * time.Second)
+			s.promise(next.Up() && !old.Up(), refused, "the replacement has been evicted")
+			old.PowerOff()
+		}
+	})
+}
+
 func TestAnOldMachineThatReachesNoBackupStaysOutToo(t *testing.T) {
 	scriptOn(t, network, 2, func(s *stage) {
 		old, next := s.succeed(s.Others(s.leaderOf(core))[0])
@@ -67,6 +83,21 @@ func TestKnownIssueAnOriginalThatBootsAgainEvictsItsExactClone(t *testing.T) {
 		}
 		s.Run(5 * time.Second)
 		s.promise(clone.Up(), refused, "the clone has exited")
+	})
+}
+
+// This is expected to fail. Nobody can tell a successor that is off for a while from one that is dead.
+func TestKnownIssueAnOldMachineTakesTheEdgeFromASuccessorThatIsOff(t *testing.T) {
+	knownBreach(t, network, refused, func(s *stage, boots bool) {
+		old, next := s.succeed(s.Others(s.leaderOf(core))[0])
+		s.Run(3 * time.Second)
+		if next.PowerOff(); boots {
+			s.StartOn(old)
+		}
+		s.Run(4 * time.Second)
+		s.StartOn(next)
+		s.Run(4 * time.Second)
+		s.promise(s.Check.Counts.Breaks == 1, refused, "the edge has broken again")
 	})
 }
 
@@ -211,5 +242,59 @@ func TestAHalfThatIsReplacedWhileItServesMakesWayWithoutABreak(t *testing.T) {
 			c.keep()
 		}
 		c.hasLostNothing(0)
+	})
+}
+
+// passLead has the leader stop cleanly, and come back as the standby.
+func (c *couple) passLead() {
+	leader, _ := c.roles()
+	leader.Stop(func() { c.StartOn(leader) })
+	c.Run(time.Second)
+	c.pairsAgain()
+}
+
+// The old two hear each other, and agree on which is to start. One has followed the run that leads, unless the lead has passed since.
+func TestTwoReplacedHalvesThatBootTogetherStayOut(t *testing.T) {
+	t.Parallel()
+	for passes := range 3 {
+		t.Run(fmt.Sprint("after ", passes, " hand-overs"), func(t *testing.T) {
+			couples(t, plan.TrustAlways, func(c *couple) {
+				olds := []*world.Machine{c.own, c.standby}
+				c.own.PowerOff()
+				c.replaceHalf(&c.own)
+				c.passLead()
+				c.standby.PowerOff()
+				c.replaceHalf(&c.standby)
+				for range passes {
+					c.passLead()
+				}
+				c.keep()
+				c.Run(2 * time.Second)
+				for _, old := range olds {
+					c.StartOn(old)
+				}
+				c.Net.Connect(olds[0], olds[1])
+				c.Run(5 * time.Second)
+				c.promise(c.own.Up() && c.standby.Up(), refused, "a replacement has been evicted")
+				c.promise(!olds[0].Up() && !olds[1].Up(), check.Stuck, "an old machine runs on")
+				c.pairsAgain()
+				c.hasLostNothing(0)
+			})
+		})
+	}
+}
+
+// The old machine gets no answer from home, since it cannot reach a leader with its own name.
+func TestAnOldMachineStaysOutWhileItsSuccessorLeadsHome(t *testing.T) {
+	scriptOn(t, village, 3, func(s *stage) {
+		old, next := s.succeed(s.leaderOf(core))
+		for s.Run(5 * time.Second); s.leaderOf(core) != next.ID; s.Run(3 * time.Second) {
+			leader := s.Machines[s.leaderOf(core)]
+			leader.Stop(func() { s.StartOn(leader) })
+			s.promise(s.Now() < time.Minute, check.Stuck, "the new machine never leads")
+		}
+		s.StartOn(old)
+		s.within(3*time.Second, "the old machine exits", func() bool { return !old.Up() })
+		s.promise(next.Up() && s.Check.Counts.Breaks == 1, refused, "the replacement has been evicted")
 	})
 }

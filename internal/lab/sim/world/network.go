@@ -85,6 +85,11 @@ func (n *Network) route(from *Machine, to unit.NodeID) *Machine {
 	return n.world.Machines[to]
 }
 
+// Connect gives two machines that have just started a connection, as when both have been replaced and know each other's old addresses.
+func (*Network) Connect(a, b *Machine) {
+	a.callers, b.callers = map[unit.NodeID]*Machine{b.ID: b}, map[unit.NodeID]*Machine{a.ID: a}
+}
+
 func (n *Network) carry(from *Machine, to unit.NodeID, m wire.Message) {
 	w, target := n.world, n.route(from, to)
 	at, passed := from.Out.pass(w.now, m)
