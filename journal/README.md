@@ -330,6 +330,7 @@ Chaos is the simulator with random faults, and the audit tests real processes. I
 - [Eight known issues get Go tests](known-issues-in-go.md). They replace scripts that needed rigs from outside the project.
 - [Tests that failed by chance](flaky-tests.md). Most of them turned out to be the product's fault.
 - [Limits and bugs](limits-and-bugs.md). Sorting the known issues into assumptions and bugs.
+- [Trying the fixes for replaced machines](trying-replaced-machines.md). A tester found three more ways for an old machine to stay or evict.
 - [Trying the fixes of events, clocks and bad blocks](trying-events-clocks-and-bad-blocks.md). A tester found seven more cases of the same kinds.
 - [Trying the fixes that testers made](trying-the-testers-fixes.md). A last reading of those fixes, and five bugs that stay open.
 - [What became of the 81 known issues](fate-of-the-known-issues.md). Which of them the rebuilt recovery ended.

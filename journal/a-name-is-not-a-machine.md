@@ -58,4 +58,6 @@ Seed 822000391 then showed a false alarm that was older: a standby lost its excu
 
 ## What is left
 
+A model tester has since [found and closed three more cases](trying-replaced-machines.md), which also has a paired successor show itself to home.
+
 An old machine still evicts its successor if the two disks are equally old: exact clones, or two installations of the folder that `init` made. So it does if its disk was wiped, and it first ran on that after the successor had started. It also does if no node that it reaches has heard the successor for 1.5 s, as when that is rebooting. The successor takes the edge back at its next start, since its disk is still the newer. A replaced machine that is cut off from everybody cannot learn anything, and goes on as [the limits](../docs/concepts/limits.md#no-machine-runs-twice) say.
