@@ -40,4 +40,6 @@ The first fix had a fault of its own. A deposed leader also hears that its log i
 - A replacement that is installed from the folder that `init` made counts as the oldest disk, even beside a predecessor that came later.
 - A disk that came while every wall clock was ahead passes for newer than its successor, until that time has come.
 - An old machine that still runs 0.9.0 asks for no twin.
-- In chaos seed 852000295, on an earlier build, a clone of a leader took the word of a replaced and empty standby for its partner's agreement, and broke although the real standby had the whole log.
+- A wiped old half can speak for its successor, so that the pair breaks although the successor has the whole log. Chaos seeds 852000295 and 270110503 showed that on earlier builds, and `TestKnownIssueAWipedOldHalfLetsItsPairBreak` scripts it.
+  In 270112659 and 270112787 an outdated or empty twin takes a number, ends the real half, and then leaves the edge to the other, which breaks. That has no script. We tried no fix for either. Home would have to know a holder's disk, and not only its name.
+- An old machine whose `stamp.json` is damaged counts as a copy, and so as the newer one.

@@ -33,7 +33,7 @@ func (r *Runner) suspectTwin(from unit.NodeID, message wire.Message) {
 	}
 	r.twin.home = []unit.NodeID{from}
 	s := r.start()
-	if s == nil || s.Register() != nil || !r.disk.Stayed() && r.disk.Origin != disk.Touched || len(r.state.Lineage) == 0 {
+	if s == nil || s.Register() != nil || !r.disk.Stayed() && r.disk.Origin != disk.Touched || len(r.state.Lineage) == 0 && !r.disk.Damaged {
 		return
 	}
 	if m.Newest.Number > s.Newest() && r.isTwins(m) {

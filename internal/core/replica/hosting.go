@@ -79,6 +79,9 @@ func (h *Host) recoverHosting(c disk.Contents) error {
 		if h.Disk.Origin == disk.Founder && !c.Damaged {
 			s.Born = plan.FirstFounding - 1
 		}
+		if c.Damaged { // A machine that was replaced for its failing disk must not pass for the newer one.
+			s.Came = plan.FirstFounding
+		}
 	}
 	h.countStart()
 	h.recallObedience()

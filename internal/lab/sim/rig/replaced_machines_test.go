@@ -7,6 +7,7 @@ import (
 
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -56,6 +57,46 @@ func TestAnOldMachineWhoseFolderIsTouchedStaysOut(t *testing.T) {
 			s.promise(next.Up() && !old.Up(), refused, "the replacement has been evicted")
 			old.PowerOff()
 		}
+	})
+}
+
+func TestAnOldMachineWithADamagedDiskStaysOut(t *testing.T) {
+	t.Parallel()
+	hosting := disk.LogID{Kind: disk.Hosting}
+	for name, logs := range map[string][]disk.LogID{"its age is lost": {hosting}, "its log too": {hosting, rig.EdgeLog}} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, network, 2, func(s *stage) {
+				old, next := s.succeed(s.Others(s.leaderOf(core))[0])
+				s.Run(2 * time.Second)
+				for _, id := range logs {
+					old.Disk.Corrupt(id)
+				}
+				s.StartOn(old)
+				s.Run(3 * time.Second)
+				s.promise(next.Up() && !old.Up(), refused, "the replacement has been evicted")
+			})
+		})
+	}
+}
+
+// This is expected to fail. The empty machine answers in the name of the half that has the whole log.
+func TestKnownIssueAWipedOldHalfLetsItsPairBreak(t *testing.T) {
+	knownBreach(t, pairedNetwork(plan.TrustNever), check.NeedlessBreak, func(s *stage, boots bool) {
+		c := coupleOn(s)
+		old := c.own
+		c.loseDisk(old)
+		c.replaceHalf(&c.own)
+		c.keep()
+		c.own.Pause()
+		c.standby.PowerOff()
+		if c.StartOn(c.standby); boots {
+			c.StartOn(old)
+			c.Net.Connect(old, c.standby)
+		}
+		c.Run(3 * time.Second)
+		c.own.Resume()
+		c.Run(5 * time.Second)
+		c.promise(c.Check.View(c.own).Ready, check.Stuck, "the half with the whole log does not go on")
 	})
 }
 
