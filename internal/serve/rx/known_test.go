@@ -93,6 +93,16 @@ func TestKnownIssueAnRxUpdateWithMediaIsRefusedWhileItsEdgeIsDead(t *testing.T) 
 	})
 }
 
+func TestKnownIssueAFullLogAbortsAnRxCallsFirstLoweringAtAnotherGateway(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.gateway().call()
+		other := w.gateway().connect(proxy)
+		w.edge.become(logFull)
+		other.gets(diam.UnableToComply, proxy.AAR(theCall, media(1, 40, 40)))
+		other.hearsAbort()
+	})
+}
+
 func TestKnownIssueARestartedKamailiosRefreshNeedsRoom(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		p := w.gateway().connect(proxy)

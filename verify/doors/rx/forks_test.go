@@ -1,6 +1,9 @@
 package rx
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestAByeToAnotherForkLeavesTheCallReserved(t *testing.T) {
 	ok, bye := replies("200 OK", ";tag=bob", sdp("127.0.0.1", 1, 500)), bySecondFork(later("BYE", 2, noBody))
@@ -34,4 +37,16 @@ func TestAnAbortHangsUpTheForkThatTheCallerHasKept(t *testing.T) {
 	n.Headroom("link-down", "inward")
 	p.finish()
 	n.holds("")
+}
+
+// Kamailio keeps an INVITE's transaction for 5 s after its first answer.
+func TestKnownIssueKamailioDoesNotCountAForkThatAnswersLate(t *testing.T) {
+	n, _, p := startProxy(t)
+	answer := sdp("127.0.0.1", 1, 500)
+	late := `<pause milliseconds="10000"/>` + repliesToInvite(1, "200 OK", "", answer)
+	late = strings.Replace(late, "[last_To:]", "To: <sip:bob@example.net>;tag=carol", 1)
+	p.call(dials(home)+isConnected+`<recv response="200"/>`+bySecondFork(later("ACK", 1, noBody))+later("BYE", 2, noBody)+hearsOK,
+		remembersInvite+replies("200 OK", ";tag=bob", answer)+hears("ACK")+late+hears("ACK")+isHungUpOn)
+	p.finish()
+	n.holds("") // The second fork goes on.
 }

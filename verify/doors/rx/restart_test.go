@@ -46,6 +46,31 @@ func TestAFailedRefreshEndsNoCallAfterTheProxyRestarts(t *testing.T) {
 	n.holds("")
 }
 
+func TestADialogThatDoesNotExistKeepsNoCallBookedAfterTheProxyRestarts(t *testing.T) {
+	n, _, p := startProxy(t)
+	stray := bySecondFork(later("UPDATE", 3, noBody)) + `<recv response="481"/>`
+	p.call(dials(home)+isConnected+pause+later("UPDATE", 2, noBody)+hearsOK+stray+pause+later("BYE", 4, noBody)+hearsOK,
+		picksUp(500)+hears("UPDATE")+replies("200 OK", "", noBody)+hears("UPDATE")+replies("481 No Such Call", "", noBody)+isHungUpOn)
+	p.restartInCall()
+	p.goOn()
+	p.awaitPause()
+	n.holds("down=564 up=564")
+	p.goOn()
+	p.finish()
+	n.holds("")
+}
+
+// The call needs 300 kbps of audio beside its 500 of video.
+func TestKnownIssueARestartedKamailioAddsNoRaiseToARateThatIsLeftOut(t *testing.T) {
+	n, _, p := startProxy(t)
+	changed := strings.NewReplacer("\nb=AS:500", "", "b=AS:64", "b=AS:300").Replace
+	p.call(dials(home)+isConnected+pause+changed(upgrades(500)), picksUp(500)+changed(agrees(500)))
+	p.restartInCall()
+	p.goOn()
+	p.finish()
+	n.holds("down=564 up=564")
+}
+
 // withNoGateway restarts the proxy while its gateways hang, and lets the caller go on before they wake.
 func (p *proxy) withNoGateway(meanwhile func()) {
 	p.t.Helper()
