@@ -625,6 +625,9 @@ A story is listed once, under the subject of its title.
 - [A restarted Kamailio served before it had a gateway](kamailio-served-before-it-had-a-gateway.md)
 - [A restarted Kamailio could not end the calls of an overfull link](kamailio-stranded-the-calls-of-an-overfull-link.md)
 - [A made-up Route booked a call as an emergency, or as another subscriber's](a-made-up-route-booked-a-call.md)
+- [A dialog that did not exist kept a call booked](a-dead-dialog-kept-a-call-booked.md)
+- [Kamailio counts no fork that answers late](kamailio-counts-no-late-fork.md)
+- [A restarted Kamailio loses a moved subscriber's call](restarted-kamailio-loses-a-moved-call.md)
 - [Kamailio took silence for a refusal](kamailio-took-silence-for-a-refusal.md)
 - [A gateway that woke or stopped threw terminations away](rx-threw-terminations-away.md)
 - [A cut-off edge renewed no Rx call](cut-off-edge-renewed-no-rx-call.md)

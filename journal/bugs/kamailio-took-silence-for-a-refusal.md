@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** Only the tester's script shows it, since it needs a refresh within a millisecond of a second's turn. `TestACallThatNeedsNoMoreOutlastsAnOutage` covers the usual case.
+**Tests.** `TestAHungGatewayRefusesNoRefreshAtTheTurnOfASecond` failed three times of three with the old rule. `TestACallThatNeedsNoMoreOutlastsAnOutage` covers the usual case.

@@ -124,6 +124,17 @@ func TestKnownIssueARestartedKamailioCannotEndACallWhoseEdgeIsAway(t *testing.T)
 	})
 }
 
+func TestKnownIssueARestartedKamailioCannotFindAMovedSubscribersCall(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		p := w.gateway().connect(proxy)
+		p.gets(diam.Success, p.AAR("first", append(shadow(80, 80, "call:00000a1"), home)...))
+		w.shift.Store(1)
+		p.gets(diam.UnknownSessionID, p.AAR("second", append(shadow(80, 80, "call:00000a1", "resumes"), home)...))
+		p.gets(diam.UnknownSessionID, p.AAR("last", append(shadow(1, 1, "call:00000a1", "resumes", "keeps", "ends"), home)...))
+		w.holds(80, 80)
+	})
+}
+
 func TestKnownIssueARestartedKamailioCannotEndWhatTheOtherGatewayLetThrough(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		w.beginTrial()
