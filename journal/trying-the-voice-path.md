@@ -6,7 +6,7 @@ A model tester read [the changes to the Kamailio example and to Rx](the-voice-pa
 
 | Find | In 0.9.0 | State |
 | --- | --- | --- |
-| [A dialog that did not exist kept a call booked](bugs/a-dead-dialog-kept-a-call-booked.md) | No | Fixed for 481 |
+| [A dialog that did not exist kept a call booked](bugs/a-dead-dialog-kept-a-call-booked.md) | No | Fixed |
 | [A fork that answers late is not counted](bugs/kamailio-counts-no-late-fork.md) | Yes | Open |
 | [A moved subscriber's call is lost at a restart](bugs/restarted-kamailio-loses-a-moved-call.md) | The booking that stays, but not the hang-up | Open |
 
@@ -16,6 +16,7 @@ Each run compared the rates that were booked with those of the calls that were u
 
 - Four runs made about 500 requests each, through two restarts of Kamailio, two stops of a gateway under load, and BYEs while no gateway was up. No call was hung up, unbooked or left booked.
 - One of them had 0.9.0's example. One had untrusted disks and a gateway of each build, and swapped the first for 0.9.0's and back on the same state file. Each build came up with the other's sessions. The edges were always of the new build.
+- A gateway that was killed beside a dead edge came back and granted a refresh for 83 of the 83.7 s that were left. 0.9.0's then read the same file, and carried out the termination that it owed.
 - A gateway was frozen for 7 s while ten phones called. No booking was left over, where 0.9.0 left 8. Both hung up 20 new calls.
 - 3,000 BYEs waited in `owed`, with 64 MB of shared memory. The 20 real calls among them were released within 20 s of the gateway's start, and Kamailio lived.
 
@@ -41,4 +42,4 @@ The medians are 3% and 7% worse, which is well inside the spread. A cost of a te
 
 ## Not tried
 
-Trials, TLS, edges of 0.9.0, `finish-upgrade`, and a restarted gateway beside an edge that is away.
+Trials, TLS, edges of 0.9.0 and `finish-upgrade`.

@@ -6,8 +6,8 @@
 
 **Cause.** A restarted proxy learns a call's legs from its requests, and only a BYE took one away.
 
-**Fix.** A 481 to such a call's INVITE or UPDATE takes that leg away. Other failures do not, since two requests that cross get 491 on a leg that lives.
+**Fix.** If a request brings a further leg and then fails, that leg is forgotten. My first fix did this only at 481, and so missed other errors and time-outs.
 
-**Cost.** None. A stray request that gets another error, or no answer, still leaves its leg, and the call then stays booked for its lifetime.
+**Cost.** A real second fork whose first request since the restart fails stays unknown until its next.
 
 **Tests.** `TestADialogThatDoesNotExistKeepsNoCallBookedAfterTheProxyRestarts`.

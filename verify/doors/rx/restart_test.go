@@ -48,9 +48,10 @@ func TestAFailedRefreshEndsNoCallAfterTheProxyRestarts(t *testing.T) {
 
 func TestADialogThatDoesNotExistKeepsNoCallBookedAfterTheProxyRestarts(t *testing.T) {
 	n, _, p := startProxy(t)
-	stray := bySecondFork(later("UPDATE", 3, noBody)) + `<recv response="481"/>`
-	p.call(dials(home)+isConnected+pause+later("UPDATE", 2, noBody)+hearsOK+stray+pause+later("BYE", 4, noBody)+hearsOK,
-		picksUp(500)+hears("UPDATE")+replies("200 OK", "", noBody)+hears("UPDATE")+replies("481 No Such Call", "", noBody)+isHungUpOn)
+	stray := bySecondFork(later("UPDATE", 3, noBody)) + `<recv response="481"/>` + bySecondFork(later("UPDATE", 4, noBody)) + `<recv response="403"/>`
+	refused := hears("UPDATE") + replies("481 No Such Call", "", noBody) + hears("UPDATE") + replies("403 Forbidden", "", noBody)
+	p.call(dials(home)+isConnected+pause+later("UPDATE", 2, noBody)+hearsOK+stray+pause+later("BYE", 5, noBody)+hearsOK,
+		picksUp(500)+hears("UPDATE")+replies("200 OK", "", noBody)+refused+isHungUpOn)
 	p.restartInCall()
 	p.goOn()
 	p.awaitPause()
