@@ -139,7 +139,13 @@ func (l *Line) watch(h *half) {
 		known := h.claim.Load()
 		ctx, cancel := l.questionTime(h, alone)
 		var header metadata.MD
-		answer, err := v1.NewDirectoryServiceClient(h.conn).GetLead(ctx, &v1.GetLeadRequest{Known: known}, grpc.WaitForReady(true), grpc.Header(&header))
+		ask := func(ctx context.Context) (*v1.GetLeadResponse, error) {
+			return v1.NewDirectoryServiceClient(h.conn).GetLead(ctx, &v1.GetLeadRequest{Known: known}, grpc.WaitForReady(true), grpc.Header(&header))
+		}
+		answer, err := ask(ctx)
+		if api.IsWrongEdge(err) && l.knowsItsEdge() { // The subscriber may have moved, and its reservations have not.
+			answer, err = ask(context.WithValue(ctx, noSubscriber{}, true))
+		}
 		cancel()
 		if viaGateway := header.Get(api.EdgeHeader) != nil; viaGateway {
 			return // It follows the leader itself, and callers are not to go round it. The half counts as watched for good.
@@ -190,7 +196,7 @@ func (l *Line) hear(from *half, answer *v1.GetLeadResponse, err error) {
 	}
 	defer l.choose()
 	if !cutShort(err) {
-		from.wrongEdge = api.IsWrongEdge(err)
+		from.refuses, from.wrongEdge = err != nil, api.IsWrongEdge(err)
 	}
 	if otherCluster := from.node.cluster != "" && from.node.cluster != answer.GetCluster(); answer == nil || otherCluster {
 		from.claim.Store(nil)

@@ -38,6 +38,12 @@ func (l *Line) isStranger(h *half) bool {
 	return h.wrongEdge || len(h.edge) > 0 && !slices.ContainsFunc(h.edge, func(id string) bool { return slices.Contains(l.edge, id) })
 }
 
+func (l *Line) knowsItsEdge() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.edge != nil
+}
+
 // naming has a call name the line's edge if it goes to a given address that has yet to say who is there, as after a time without calls.
 func (l *Line) naming(ctx context.Context, lead *Lead) (_ context.Context, named bool) {
 	if lead.Confirmed() || !l.unnamed || !l.paired.Load() || lead.half.node.ID != "" {

@@ -56,7 +56,8 @@ type half struct {
 	// The line's lock guards these.
 	id, url    string    // It has given these as its own,
 	edge       edgeNames // and this as its edge.
-	wrongEdge  bool      // It says that the client's options name another.
+	refuses    bool      // It will not say whether it leads, as for a wrong token,
+	wrongEdge  bool      // or since the client's options name another edge.
 	watched    bool
 	handedOver bool // It says that the last leader stopped cleanly.
 	// These are readings of use.last: when its connection last ended, and when the line ceased to open another.
@@ -165,6 +166,28 @@ func (l *Line) choose() {
 			best = h
 		}
 	}
+	l.turnTo(best)
+}
+
+// tryUnclaimed leaves a half that has missed a call for one that will not say whether it leads. Only the leader
+// tells a caller that its token or subscriber is wrong.
+func (l *Line) tryUnclaimed(missed *Lead) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.lead.Load() != missed || missed.half.claimed() > 0 {
+		return
+	}
+	for _, h := range l.halves {
+		if h != missed.half && h.refuses && (!l.isStranger(h) || l.edge == nil && l.isStranger(missed.half)) {
+			l.turnTo(h)
+			return
+		}
+	}
+}
+
+// turnTo needs the lock.
+func (l *Line) turnTo(best *half) {
+	old := l.lead.Load()
 	if old != nil && old.half == best {
 		return
 	}
@@ -208,6 +231,7 @@ func (l *Line) Pursue(ctx context.Context, attempt func(*Lead) (missed bool)) {
 		select {
 		case <-lead.passed:
 		case <-time.After(pause): // The same half may come to lead again.
+			l.tryUnclaimed(lead)
 		case <-giveUp:
 			return
 		case <-ctx.Done():
@@ -269,7 +293,9 @@ func (l *Line) NewStream(ctx context.Context, desc *grpc.StreamDesc, method stri
 		context.AfterFunc(ctx, done)
 		context.AfterFunc(ctx, l.Hold())
 		ended := func(err error) error {
-			l.noteOutcome(err)
+			if l.noteOutcome(err); api.IsNotLeader(err) {
+				l.tryUnclaimed(lead)
+			}
 			if err = explainEnd(ctx, err); err != nil {
 				done()
 			}

@@ -20,6 +20,8 @@ import (
 
 // This file has the calls of a SoftSession, which change or release only what is its own.
 
+var errNoEdgeRenews = reason.Unavailable.New("its edge does not renew it, and the subscriber's new one has no room")
+
 // look finds out whether the id is this box's own, with another holder. An Ensure that is outdated has the edge show that.
 func (s *SoftSession) look(w *softWish, inUse error) error {
 	sent := stopwatch.Now()
@@ -65,13 +67,21 @@ func (s *SoftSession) ensure(w *softWish, sequence uint64) (answer *v1.EnsureRes
 	s.ours, s.asked = true, w.terms
 	r := s.request(w.terms, sequence)
 	var header metadata.MD
-	to := s.edgeFor(s.status.Playing != nil && s.holds())
-	if s.ask(w, func(ctx context.Context) { answer, err = to.Ensure(ctx, r, grpc.Header(&header)) }); err != nil {
+	renews := s.status.Playing != nil && s.holds()
+	atHolder := renews && !s.missed
+	to := s.edgeFor(atHolder)
+	s.ask(w, func(ctx context.Context) { answer, err = to.Ensure(ctx, r, grpc.Header(&header)) })
+	if s.missed = atHolder && s.edge != "" && err != nil; err != nil {
 		return nil, err
 	}
-	if edge := cmp.Or(header.Get(api.EdgeHeader)...); edge == s.edge || !s.holds() {
+	edge := cmp.Or(header.Get(api.EdgeHeader)...)
+	if moved := s.holds() && edge != s.edge && edge != "" && s.edge != ""; !moved || renews && answer.GetAdmitted() != nil {
 		s.edge = edge
 		return answer, nil
+	}
+	if renews {
+		s.raiseSequence() // A repeat is not weighed again.
+		return nil, errNoEdgeRenews
 	}
 	_ = s.clear(w, false) // The subscriber has moved, and what it has left behind may have been in the way. If this fails, that expires.
 	s.heldUntil, w.moved = time.Time{}, true

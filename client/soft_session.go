@@ -55,6 +55,7 @@ type SoftSession struct {
 	asked     *v1.EnsureRequest // for this wish.
 	heldUntil time.Time         // An answer has shown that it is, for so long
 	edge      string            // and at this edge, if a gateway says which.
+	missed    bool              // The last renewal has failed there, so the next tries the edge that serves the subscriber now.
 	former    *v1.EnsureRequest // This wish had another holder. A late call or a lost disk may bring it back.
 	unwished  bool              // The last answer showed the id as live with other terms, which the call has renewed.
 }

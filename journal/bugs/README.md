@@ -36,6 +36,9 @@ A story is listed once, under the subject of its title.
 - [A client followed an address to another edge](a-client-followed-an-address-to-another-edge.md)
 - [A half that was cut off hid the leader](a-cut-off-half-hid-the-leader.md)
 - [Routine changes ended sessions on `Ensure`](routine-changes-ended-soft-sessions.md)
+- [Sessions clung to a dead edge](sessions-clung-to-a-dead-edge.md)
+- [A Go client stayed with the standby](a-go-client-stayed-with-the-standby.md)
+- [Two hangs at a client's start](two-hangs-at-a-clients-start.md)
 - [A batch's search skipped the part that was in its way](a-batchs-search-skipped-the-part-in-its-way.md)
 - [A batch that stepped down was told that it did not fit](a-batch-that-stepped-down-was-called-full.md)
 - [A batch was refused otherwise than its parts](a-batch-blamed-the-wrong-part.md)

@@ -1,5 +1,6 @@
 """The plain calls, as JSON over HTTP."""
 
+import codecs
 import collections
 import contextlib
 import functools
@@ -25,6 +26,8 @@ _CODES = (
     *("invalid_argument", "not_found", "already_exists", "permission_denied", "resource_exhausted", "failed_precondition"),
     *("aborted", "out_of_range", "unimplemented", "data_loss", "unauthenticated"),
 )
+
+codecs.lookup("idna")  # The first connection would import it, and a child that was forked meanwhile would wait for that for ever.
 
 
 class CallError(Exception):

@@ -5,6 +5,7 @@ import json
 import os
 import re
 import ssl
+import stat
 from dataclasses import dataclass
 from typing import Self
 
@@ -37,9 +38,10 @@ class CredentialFile:
                 self._last = version, self._read()
         return self._last[1]
 
-    def _version(self) -> tuple[int, int, int]:
+    def _version(self) -> tuple[int, int, int] | None:
+        """A pipe has none, since it can be read only once."""
         state = os.stat(self._path)
-        return state.st_ino, state.st_size, state.st_ctime_ns
+        return (state.st_ino, state.st_size, state.st_ctime_ns) if stat.S_ISREG(state.st_mode) else None
 
     def _read(self) -> Credential:
         with open(self._path, encoding="utf-8-sig") as text:

@@ -98,6 +98,7 @@ class Session:
         self._sequence = 0
         self._ours, self._asked = False, Terms()  # The id may be live by this session's doing, and for which wish.
         self._held_until, self._edge = -math.inf, ""  # An answer has shown that it is, for so long and at this edge.
+        self._missed = False  # The last renewal has failed there, so the next tries the edge that serves the subscriber now.
         self._former: Terms | None = None  # This wish had another holder. A late call or a lost disk may bring it back.
         self._unwished = False  # The last answer showed the id as live with other terms, which the call has renewed.
         self._booked, self._expiry = -math.inf, math.inf  # The booking's end by the stopwatch, and as the edge states it.
@@ -285,14 +286,19 @@ class Session:
         """A renewal goes to the edge that holds the reservation, and a new wish to the one that serves the subscriber now."""
         self._ours, self._asked = True, wish
         request = self._request(wish, sequence)
-        at = self._holding_edge() if self._status.playing is not None else None
+        holding = self._holding_edge() if self._status.playing is not None else None
+        at = None if holding and self._missed else holding
         reply = self._ask(lambda: self._client._call_at(at, "Ensure", request, self._timeout))
+        self._missed = bool(at) and isinstance(reply, CallError)
         if not isinstance(reply, tuple):
             return reply
         answer, edge = reply
-        if self._holding_edge() in (None, edge):
+        if not edge or self._holding_edge() in (None, "", edge) or (holding and answer.get("admitted")):
             self._edge = edge
             return answer
+        if holding:
+            self._raise_sequence()  # A repeat is not weighed again.
+            return CallError("unavailable", "UNAVAILABLE", "its edge does not renew it, and the subscriber's new one has no room")
         self._clear()  # The subscriber has moved, and what it has left behind may have been in the way.
         self._held_until, self._moved = -math.inf, True
         return self._ensure(wish, self._sequence)

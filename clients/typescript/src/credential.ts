@@ -27,9 +27,10 @@ function read(file: string): Credential {
   return checked(fields);
 }
 
+/** A pipe has none, since it can be read only once. */
 function versionOf(file: string): string {
-  const { ino, size, ctimeMs } = statSync(file);
-  return `${ino} ${size} ${ctimeMs}`;
+  const state = statSync(file);
+  return state.isFile() ? `${state.ino} ${state.size} ${state.ctimeMs}` : "";
 }
 
 /** Returns what a file such as client.json holds at each moment, since an operator may replace it while the program runs. */

@@ -99,6 +99,7 @@ export class Session {
   #asked: Terms = {}; // for this wish.
   #heldUntil = -Infinity; // An answer has shown that it is, for so long
   #edge = ""; // and at this edge.
+  #missed = false; // The last renewal has failed there, so the next tries the edge that serves the subscriber now.
   #former?: Terms; // This wish had another holder. A late call or a lost disk may bring it back.
   #unwished = false; // The last answer showed the id as live with other terms, which the call has renewed.
   #booked = -Infinity; // The booking's end by the stopwatch,
@@ -294,12 +295,18 @@ export class Session {
     this.#ours = true;
     this.#asked = wish;
     const request = this.#request(wish, sequence);
-    const at = this.#status.playing && this.#holdingEdge();
+    const holding = this.#status.playing && this.#holdingEdge();
+    const at = holding && this.#missed ? undefined : holding;
     const reply = await this.#ask(() => this.#client[callAt]<EnsureResponse>(at, "Ensure", request, this.#timeout));
+    this.#missed = Boolean(at) && reply instanceof CallError;
     if (!reply || reply instanceof CallError) return reply;
-    if ((this.#holdingEdge() ?? reply.edge) === reply.edge) {
+    if (!reply.edge || (this.#holdingEdge() || reply.edge) === reply.edge || (holding && reply.answer.admitted)) {
       this.#edge = reply.edge;
       return reply.answer;
+    }
+    if (holding) {
+      this.#raiseSequence(); // A repeat is not weighed again.
+      return new CallError("unavailable", "UNAVAILABLE", "its edge does not renew it, and the subscriber's new one has no room");
     }
     await this.#clear(); // The subscriber has moved, and what it has left behind may have been in the way.
     this.#heldUntil = -Infinity;

@@ -2,6 +2,7 @@ package clients
 
 import (
 	"cmp"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -83,5 +84,39 @@ func TestASessionOutlastsAMoveOfItsSubscriber(t *testing.T) {
 		s.holds("nothing")
 		_, err := rig.Connect(s.t, gateway, client.Options{Edge: "south"}).Get(s.t.Context(), "box")
 		rig.Check(s.t, err)
+	})
+}
+
+func TestASessionFollowsItsSubscriberAwayFromAnEdgeThatHasStopped(t *testing.T) {
+	inEachScene(t, network, func(s *scene) {
+		gateway := s.StartGateway().URL
+		s.settings.Addresses, s.settings.Subscriber = []string{gateway}, "10.1.0.7"
+		b := startBox(s.t, s.language, s.settings) // It ends at another edge than the judge hears.
+		b.tune("news", 8000)
+		b.expect("trying", "news@8000")
+		s.apply(strings.Replace(network, "subscribers: [10.1.0.0/16], ", "", 1), "{id: south,", "{id: south, subscribers: [10.1.0.0/16],")
+		rig.Eventually(s.t, func() error {
+			_, err := rig.Connect(s.t, gateway, client.Options{Edge: "south", Subscriber: netip.MustParseAddr("10.1.0.7")}).Admission.List(s.t.Context(), new(v1.ListRequest))
+			return err
+		})
+		s.Do(workload.Kill, "north")
+		b.expectNothing(ttl + ttl/4)
+		_, err := s.Client("south").Get(s.t.Context(), "box")
+		rig.Check(s.t, err)
+		s.Do(workload.Restart, "north")
+	})
+}
+
+// Only a gateway says which edge has answered. The judge sees a release while the box plays.
+func TestASessionKeepsItsReservationWhenAGatewayComesIntoItsPath(t *testing.T) {
+	inEachScene(t, network, func(s *scene) {
+		edge, gateway := s.settings.Addresses[0], s.StartGateway().URL
+		s.settings.Subscriber = "10.1.0.7"
+		w := s.layWire()
+		b := s.watching()
+		for _, next := range []string{gateway, edge} {
+			w.lead(next)
+			b.expectNothing(ttl * 2 / 3)
+		}
 	})
 }

@@ -158,18 +158,23 @@ func (s *scene) holds(want string) {
 type wire struct {
 	deaf    atomic.Bool
 	dropped atomic.Int32
+	far     atomic.Value // It leads to this host and port.
 }
+
+// lead has the wire lead to a URL. A connection to the former one ends in place of its next answer.
+func (w *wire) lead(url string) { w.far.Store(strings.TrimPrefix(url, "http://")) }
 
 func (s *scene) layWire() *wire {
 	s.t.Helper()
 	l, err := net.Listen("tcp", rig.FreeAddress(s.t))
 	rig.Check(s.t, err)
 	s.t.Cleanup(func() { _ = l.Close() })
-	w, edge := new(wire), strings.TrimPrefix(s.settings.Addresses[0], "http://")
+	w := new(wire)
+	w.lead(s.settings.Addresses[0])
 	s.settings.Addresses = []string{"http://" + l.Addr().String()}
 	go func() {
 		for near, err := l.Accept(); err == nil; near, err = l.Accept() {
-			go w.carry(near, edge)
+			go w.carry(near, w.far.Load().(string))
 		}
 	}()
 	return w
@@ -186,7 +191,7 @@ func (w *wire) carry(near net.Conn, edge string) {
 		_, _ = io.Copy(far, near) // Either end may go.
 	}()
 	buffer := make([]byte, 1<<16)
-	for n, err := far.Read(buffer); err == nil; n, err = far.Read(buffer) {
+	for n, err := far.Read(buffer); err == nil && w.far.Load() == edge; n, err = far.Read(buffer) {
 		if w.deaf.Load() && strings.Contains(string(buffer[:n]), "iptv") {
 			w.dropped.Add(1)
 			return

@@ -116,8 +116,12 @@ func TestASessionStopsAtOnceWhenItsIDHasOtherTerms(t *testing.T) {
 			e, b := runScript(t, l, shows("admitted", 8000, 0, "3s"), renewal)
 			b.expect("news@8000", "stopped "+why)
 			calls := e.heard()
-			if n := len(calls) - 1; strings.Contains(fmt.Sprint(renewal), `"kbps":500`) && strings.HasPrefix(calls[n], "Release") {
-				calls = calls[:n] // It is releasing what it has renewed and cannot use.
+			if strings.Contains(fmt.Sprint(renewal), `"kbps":500`) { // It releases what it has renewed and cannot use.
+				rig.Eventually(t, func() error {
+					calls = e.heard()
+					return rig.Unless(strings.HasPrefix(calls[len(calls)-1], "Release"), "it has not released the id")
+				})
+				calls = calls[:len(calls)-1]
 			}
 			if len(calls) != 2 || calls[0] != calls[1] {
 				t.Errorf("with %v, it made the calls %q", renewal, calls)

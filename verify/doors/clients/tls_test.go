@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/json"
 	"os"
+	"path/filepath"
+	"syscall"
 	"testing"
 
 	"headroom/verify/doors/rig"
@@ -39,5 +41,19 @@ func TestTLSAndTokens(t *testing.T) {
 			}
 			b.pullThePlug()
 		}
+	})
+}
+
+func TestACredentialMayComeThroughAPipe(t *testing.T) {
+	t.Parallel()
+	url, credential := rig.StartSecuredEdge(t)
+	inEachLanguage(t, func(t *testing.T, l language) {
+		pipe := filepath.Join(t.TempDir(), "client.json")
+		text, err := os.ReadFile(credential)
+		rig.Check(t, cmp.Or(err, syscall.Mkfifo(pipe, 0o600)))
+		b := startBox(t, l, settings{Addresses: []string{url}, Credential: pipe, ID: l.name, TTLMs: ttl.Milliseconds()})
+		rig.Check(t, os.WriteFile(pipe, text, 0o600))
+		b.tune("news", 8000)
+		b.expect("trying", "news@8000")
 	})
 }

@@ -63,6 +63,13 @@ def session_stays_with_the_parent() -> None:
         assert client.get("parent")["kbps"] == 64 and statuses.empty()
 
 
+def calls_import_nothing() -> None:
+    """A child that is forked during another thread's import waits for that for ever."""
+    before = set(sys.modules)
+    playing("first", 30).release()
+    assert set(sys.modules) == before, set(sys.modules) - before
+
+
 def session_outlasts_a_lack_of_threads() -> None:
     with playing("cramped", 9):
         with mock.patch.object(threading.Thread, "start", side_effect=RuntimeError("can't start new thread")) as start:
