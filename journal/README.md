@@ -167,6 +167,7 @@ The [bug stories](bugs/README.md) have an index of their own, and [experiments](
 - [A revision that requests can name](revisions.md). Making late and repeated requests harmless.
 - [One call that states what is wanted](ensure.md). `Ensure`, which admits, changes and renews.
 - [What a session may release](what-is-a-sessions-own.md). It looks first, unless an answer has shown that the id is its own.
+- [Trying the clients' fixes](trying-the-clients.md). A tester's six finds, and what a Python call costs now.
 - [Three clients with one set of rules](clients.md). The sessions for Python, TypeScript and Go.
 - [A reason on every error](error-reasons.md). Constants in place of matching on messages.
 - [Hints bid for slack](hints.md). Fetching quota just before a request comes.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"net/netip"
 	"strings"
 	"testing"
@@ -92,5 +93,64 @@ func TestNoCallIsDecidedAtAnAddressThatHasJustPassedToAnotherEdge(t *testing.T) 
 	own.node.answerWith(nil)
 	if answer, err := v1.NewAdmissionServiceClient(line).Reserve(t.Context(), wanted("a")); err == nil {
 		t.Errorf("the other edge has answered %v", answer)
+	}
+}
+
+func TestAClientThatBeginsAtTheStandbyHearsWhyTheLeaderRefusesIt(t *testing.T) {
+	own, standby := startPair(t)
+	own.takeOver(1)
+	for _, h := range []stubHalf{own, standby} {
+		h.node.changePlan(func(p *plan.Plan) { p.Tenants = []plan.Tenant{{ID: "isp"}} })
+	}
+	for range 5 { // It matters which half is heard first.
+		for _, o := range []client.Options{{Token: "revoked"}, {Subscriber: netip.MustParseAddr("10.9.0.1")}} {
+			o.Standby = own.url
+			if _, err := standby.connect(o).Get(t.Context(), "a"); err == nil || api.IsNotLeader(err) {
+				t.Fatalf("with %+v, it got %v", o, err)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			for _, err := range standby.connect(o).WatchEvents(ctx, "") {
+				if err == nil || ctx.Err() != nil {
+					t.Fatalf("with %+v, a watch got %v", o, err)
+				}
+			}
+			cancel()
+		}
+	}
+}
+
+func TestALineFollowsATakeoverAfterItsSubscriberHasMoved(t *testing.T) {
+	own, standby := startPair(t)
+	serve := func(prefix string) {
+		for _, h := range []stubHalf{own, standby} {
+			h.node.changePlan(func(p *plan.Plan) { p.Nodes[0].Subscribers = plan.PackPrefixes(netip.MustParsePrefix(prefix)) })
+		}
+	}
+	serve("10.9.0.0/16")
+	own.takeOver(1)
+	line, err := client.NewLine(own.url, client.Options{Standby: standby.url, Subscriber: netip.MustParseAddr("10.9.0.1")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer line.Close()
+	defer line.Hold()()
+	awaitLeader(t, line, own)
+	serve("10.8.0.0/16")
+	own.handOver(standby, 2)
+	time.Sleep(time.Second) // The questions that were open have been answered, and asked again.
+	awaitLeader(t, line, standby)
+	standby.handOver(own, 3)
+	awaitLeader(t, line, own)
+}
+
+// In the control its one address is the leader's.
+func TestKnownIssueAClientThatKnowsOnlyTheStandbyIsNotToldThatItsTokenIsWrong(t *testing.T) {
+	own, standby := startPair(t)
+	own.takeOver(1)
+	for _, h := range []stubHalf{own, standby} {
+		h.node.changePlan(func(p *plan.Plan) { p.Tenants = []plan.Tenant{{ID: "isp"}} })
+		if _, err := h.connect(client.Options{Token: "revoked"}).Get(t.Context(), "a"); err == nil || api.IsNotLeader(err) != (h == standby) {
+			t.Errorf("it got %v", err)
+		}
 	}
 }
