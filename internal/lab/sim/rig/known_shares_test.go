@@ -1,0 +1,160 @@
+package rig_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/world"
+)
+
+// In these stories steady demand is rejected on a link that has room and is not thin. All are expected to fail.
+
+const (
+	filmRate      = 25 * unit.Mbps
+	demandSettles = 20 * time.Second
+	demandLasts   = 28 * time.Second
+)
+
+// regulars counts the rejections of viewers who come once demand has settled.
+type regulars struct {
+	*stage
+	began    time.Duration
+	rejected int
+}
+
+// watch has one viewer come, try once more if it is rejected, and leave so long after it came.
+func (v *regulars) watch(edge unit.NodeID, rate unit.Kbps, ttl, stays time.Duration) {
+	r := v.request("out", rate, ttl)
+	v.Ask(edge, r, func(a *call.Answer) {
+		if a.Outcome == call.OK {
+			return
+		}
+		if v.Now() > v.began+demandSettles {
+			v.rejected++
+		}
+		v.After(100*tick, func() { v.Ask(edge, r, nil) })
+	})
+	v.After(stays, func() { v.Ask(edge, call.Request{Op: call.Release, ID: r.ID}, nil) })
+}
+
+// repeat plays a round of demand again and again, and ends the story in a breach if a viewer was rejected.
+func (s *stage) repeat(every time.Duration, round func(v *regulars)) {
+	v := &regulars{stage: s, began: s.Now()}
+	for ; s.Now() < v.began+demandLasts; s.Run(every) {
+		round(v)
+	}
+	s.promise(v.rejected == 0, refused, fmt.Sprint(v.rejected, " steady requests are rejected"))
+}
+
+func ownUplink() *topology.Topology {
+	net := withOneMachine()
+	net.Edges, net.Links[core].Capacity = net.Edges[:1], 100*unit.Mbps
+	return net
+}
+
+// The third viewer's rise hides the fourth's, which is as large. In the control the third one stays.
+func TestKnownIssueAnOwnUplinkRejectsTheSecondOfTwoViewersWhoComeAndGo(t *testing.T) {
+	const rate = 15 * unit.Mbps
+	knownBreach(t, ownUplink, refused, func(s *stage, both bool) {
+		standing := 3
+		if both {
+			standing = 2
+		}
+		for range standing {
+			s.obtain(time.Second, "an admit", holder, s.request("out", rate, time.Hour))
+		}
+		s.repeat(2*time.Second, func(v *regulars) {
+			if both {
+				v.watch(holder, rate, time.Minute, 1500*tick)
+			}
+			s.After(500*tick, func() { v.watch(holder, rate, time.Minute, time.Second) })
+		})
+	})
+}
+
+func TestKnownIssueWithAShortTTLAnEmptyUplinkRejectsEveryLargeFilm(t *testing.T) {
+	knownBreach(t, ownUplink, refused, func(s *stage, short bool) {
+		if short {
+			s.changeAnyway(func(net *topology.Topology) { net.ShortTTL = time.Minute })
+		}
+		s.repeat(3*time.Second, func(v *regulars) { v.watch(holder, filmRate, time.Hour, time.Second) })
+	})
+}
+
+// withEvent has twice so many edges on the core. The first half also have the path "event", over the core and a small link.
+func withEvent(wide unit.Kbps, crowded int, places unit.Kbps) func() *topology.Topology {
+	return func() *topology.Topology {
+		net := withOneMachine()
+		net.Edges, net.Links = nil, []topology.Link{{ID: "core", Capacity: wide}, {ID: "small", Capacity: places * filmRate}}
+		for i := range 2 * crowded {
+			paths := []topology.Path{{Name: "event", Links: []unit.LinkID{core, 1}}, {Name: "out", Links: []unit.LinkID{core}}}
+			net.Edges = append(net.Edges, topology.Edge{ID: fmt.Sprintf("edge-%02d", i), Paths: paths[i/crowded:]})
+		}
+		return net
+	}
+}
+
+// seat admits viewers who stay, at the first so many edges in turn.
+func (s *stage) seat(count, edges int) {
+	for i := range count {
+		r := s.request("out", filmRate, time.Hour)
+		if !s.Await(time.Second, tick, func() bool { return s.ask(unit.NodeID(i%edges), r).Outcome == call.OK }) {
+			s.fatalf("%+v is not admitted", r)
+		}
+	}
+}
+
+// Three edges have a crowd for an event behind a small link, and three have one viewer each on the core alone.
+// In the control long sessions fill the small link, so that the crowd is told LINK_FULL.
+func TestKnownIssueACrowdAtASmallLinkStarvesOtherEdgesOfAWideOne(t *testing.T) {
+	const crowded, places = 3, 10
+	knownBreach(t, withEvent(6*unit.Gbps, crowded, places), refused, func(s *stage, brief bool) {
+		s.seat(210, 2*crowded)
+		if !brief {
+			s.obtain(time.Second, "the small link is full", holder, s.request("event", places*filmRate, time.Hour))
+		}
+		s.repeat(time.Second, func(v *regulars) {
+			for i := range 700 {
+				edge, r := unit.NodeID(i%crowded), s.request("event", filmRate, time.Minute)
+				s.After(world.Span{Max: time.Second}.Draw(s.Rand), func() {
+					s.Ask(edge, r, func(a *call.Answer) {
+						if a.Outcome == call.OK {
+							s.After(world.Span{Max: 600 * tick}.Draw(s.Rand), func() { s.Ask(edge, call.Request{Op: call.Release, ID: r.ID}, nil) })
+						}
+					})
+				})
+			}
+			for edge := range unit.NodeID(crowded) {
+				v.watch(crowded+edge, filmRate, time.Minute, 500*tick)
+			}
+		})
+	})
+}
+
+// Six edges have a crowd for an event whose small link is full, and six have one viewer each on the core alone.
+// In the control the crowd gives no hints.
+func TestKnownIssueHintsForAFullPathStarveOtherEdges(t *testing.T) {
+	const crowded, places = 6, 20
+	knownBreach(t, withEvent(12*unit.Gbps, crowded, places), refused, func(s *stage, hints bool) {
+		s.seat(358, 2*crowded)
+		s.obtain(time.Second, "the small link is full", holder, s.request("event", places*filmRate, time.Hour))
+		s.repeat(time.Second, func(v *regulars) {
+			for i := range 300 {
+				edge, r := unit.NodeID(i%crowded), s.request("event", filmRate, time.Minute)
+				s.After(world.Span{Max: time.Second}.Draw(s.Rand), func() {
+					if hints {
+						s.Hint(s.Machines[edge], r)
+					}
+					s.After(world.Span{Min: 50 * tick, Max: 900 * tick}.Draw(s.Rand), func() { s.Ask(edge, r, nil) })
+				})
+			}
+			for edge := range unit.NodeID(crowded) {
+				v.watch(crowded+edge, filmRate, time.Minute, 500*tick)
+			}
+		})
+	})
+}
