@@ -118,3 +118,22 @@ Each seed has a test in `internal/lab/sim/chaos/known_test.go` that replays it a
 
 The same tester read [the fix for two halves with one number](bugs/home-had-not-numbered-the-run.md), and found no way for it to lose a call or overbook. In 224 scripted runs, which were not kept, nothing, one half, both halves or home went down just after the tie. All paired again and lost nothing.
 One case was only argued. A run that has already checked in never makes way for a tie, so home could refuse it until one of the halves starts again. That needs a lone home that is refounded and then cloned, and another half that takes the same number and dies.
+
+## Two seeds beside a detour
+
+These failed in a sweep of 400 after 0.9.0, on a branch that lacked db8ff690 and 087d6aa0. They pass on later commits, but that proves nothing, since any change can shift what a seed does.
+So a model tester built the branch as it was, added one of those commits at a time, and compared the traces.
+
+| Seed | Check | As it was | With db8ff690 | With 087d6aa0 too |
+| --- | --- | --- | --- | --- |
+| 862000053 | `overbooked` | Fails | Passes, with the same trace until 7.449 s | Passes |
+| 862000037 | `leaked` | Fails | Fails | Passes, with the same trace until 50.56 s |
+
+Both were bugs of the product, and both are fixed.
+
+**862000053.** An edge had 90,000 kbps to move onto a link of 90,000. It moved half, and asked for the other 45,000. Its quota was 1 kbps short of that, and it gave most of the slack back.
+The steward kept room only for what had not been asked for, so it dealt that slack to two other edges, and lifted their bar at 7.449 s. The break of another edge played no part that we could see. Now a steward keeps what a move has asked for until the move holds it.
+
+**862000037.** An edge broke at 50.4 s. A link's state had last been declared 11 s earlier, and the edge's fence was still counted on both routes of a protected path. That kept 13,831 kbps of a link beyond the fence on the link itself. Now a fence follows a protect list only if its edge may have missed the change.
+
+The first guess was that `ExpectRoomBesideFences` should allow for the room that a fence keeps on a detour. That would have excused this bug, so the check is unchanged. It could still fail wrongly if a detour or a declaration were fresh at the break, which we have not seen.
