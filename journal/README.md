@@ -335,6 +335,7 @@ Chaos is the simulator with random faults, and the audit tests real processes. I
 - [Trying the fixes for replaced machines](trying-replaced-machines.md). A tester found three more ways for an old machine to stay or evict.
 - [Trying the fixes of events, clocks and bad blocks](trying-events-clocks-and-bad-blocks.md). A tester found seven more cases of the same kinds.
 - [Trying the fixes that testers made](trying-the-testers-fixes.md). A last reading of those fixes, and five bugs that stay open.
+- [Trying the fixes of rival refoundings](trying-rival-refoundings.md). They held in a mixed fleet, and one older dead end stays open.
 - [What became of the 81 known issues](fate-of-the-known-issues.md). Which of them the rebuilt recovery ended.
 - [What became of the limits that the fifth release admitted](state-of-the-admitted-limits.md). An older review of the same kind. **Superseded** by [What became of the 81 known issues](fate-of-the-known-issues.md). Its list is out of date.
 - [Attacking the recovery rules in Spin](recovery-model.md). The holes that a model found in the earlier recovery. **Partly superseded** by [Modelling continue or break](continue-or-break-models.md). That model and that recovery are gone.
