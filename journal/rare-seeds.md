@@ -137,3 +137,29 @@ The steward kept room only for what had not been asked for, so it dealt that sla
 **862000037.** An edge broke at 50.4 s. A link's state had last been declared 11 s earlier, and the edge's fence was still counted on both routes of a protected path. That kept 13,831 kbps of a link beyond the fence on the link itself. Now a fence follows a protect list only if its edge may have missed the change.
 
 The first guess was that `ExpectRoomBesideFences` should allow for the room that a fence keeps on a detour. That would have excused this bug, so the check is unchanged. It could still fail wrongly if a detour or a declaration were fresh at the break, which we have not seen.
+
+## The sweep after the fixes of losses
+
+Six of 10,000 fresh seeds failed, all as `needless-break` in a pair. None showed a loss or an overbooking before it stopped. The checker had excused such breaks beside a replaced half until 997d6f16, so the earlier sweeps could not see five of them.
+
+| Seeds | Build | Failed |
+| --- | --- | --- |
+| 5,000 from 270110000 | ff8d4eb8 | 5 |
+| 5,000 from 270115000 | fe160de6 | 1 |
+
+| Seed | Cause | State |
+| --- | --- | --- |
+| 270113663 | A leader that gave up a pairing named an unsynced frame to its home, and so broke after a power loss. 04d3baab had caused that. | Fixed in aace2374 |
+| 270110503, 270115035 | A replaced half with an empty disk agreed to a start in its successor's name. The starting half had heard the successor's whole log 10 ms before. 852000295 is of this kind. | [Open](../docs/known-issues.md#a-replaced-half-that-runs-can-still-have-its-pair-fenced) |
+| 270112659, 270112787, 270113515 | A replaced half heard nothing of its successor in time, took a number, and so ended that. It then left the break to the other half. | The same entry |
+
+A rule of seven lines would have had the checker excuse the last three. It was left out, since a running successor should not be evicted at all. For the empty disk, a start could refuse any half's agreement for a while after another process of that name has spoken. That is not built.
+
+These failed on builds in between:
+
+| Seed | Check | Cause |
+| --- | --- | --- |
+| 79000185 at 8312d038 | `over-granted` | An edge lost `trust_disk`, and was retired. Its disk then went back to before that, and it reached nobody. That is the [stated limit](bugs/a-snapshot-from-before-trust-was-withdrawn.md), which chaos still does not steer around. |
+| 98 with tiny limits, at 7ec75fdb | `stuck` | Chaos's fault. A rename of a link was committed late, and the last caller went on naming the old link. |
+| 117 with tiny limits, at 7ec75fdb | `no-backup` | A refill in pieces of 300 bytes, over a line that reorders, was still going on after 17 s and 1,004 pieces. It seems slow, and not stuck. |
+| 187 at 100c7819 | `overbooked` | It was on a detour, before db8ff690, and was not traced. 862000053 had that shape, and db8ff690 fixed it. |
