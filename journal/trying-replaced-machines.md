@@ -10,6 +10,8 @@ A model tester who had not written [those fixes](a-name-is-not-a-machine.md) tri
 | [An old machine stays while its successor leads home](bugs/an-old-machine-never-reached-home.md) | Not tried | Fixed |
 | [A `chown` makes an old machine the newer](bugs/a-chown-made-an-old-machine-the-newer.md) | For a single edge | Fixed |
 | [A resumed leader spends a grant that it has not marked](bugs/a-muted-leader-spent-an-unmarked-grant.md), from a chaos seed | Not tried | Fixed |
+| [A damaged disk makes an old machine the newer](bugs/damage-made-an-old-machine-the-newer.md), from another tester | For a single edge | Fixed |
+| [A pairing that is given up names an unsaved frame](bugs/a-pairing-named-an-unsaved-frame.md), from a chaos seed | No | Fixed |
 | A late `Ensure` lets an operation pass an earlier one of its batch | No | [Another tester](trying-batches-and-roles.md) fixed it at the same time |
 | An old machine takes the edge from a successor that is off | Not tried | A stated limit now. Only the journal had it. |
 
@@ -27,7 +29,7 @@ The first fix had a fault of its own. A deposed leader also hears that its log i
 
 | Change | Verdict |
 | --- | --- |
-| `followPair` no longer excuses a pair's other machines, and `checkPairedBreak` no longer excuses a twin | Stricter. |
+| `followPair` no longer excuses a pair's other machines, and `checkPairedBreak` no longer excuses a twin | Stricter, and in one case stricter than the limits allow. Four seeds of 5,000 then failed, as the leads below tell. |
 | `followPair` takes a standby's excuse only if its leader has the newest run | Looser, and rightly. A deposed leader's log need not have what its successor confirms. The rule for a leader's own excuse has the same condition. |
 | `TestAsManySessionsRenewAsFitTheirClassLimit` repeats a renewal | The old test was wrong. On 0.9.0 it also falls one short on 6 seeds of 30, and the promise is for a retry. The new one retries once, only on `QUOTA_ON_ITS_WAY`, and demands the exact count on ten seeds. |
 | A planted bug expects `NeedlessBreak` in place of `Stuck` | As strict. Its story is unchanged, and only the first symptom differs. With the fixes here it is `Stuck` again, as in 0.9.0. |
@@ -41,5 +43,5 @@ The first fix had a fault of its own. A deposed leader also hears that its log i
 - A disk that came while every wall clock was ahead passes for newer than its successor, until that time has come.
 - An old machine that still runs 0.9.0 asks for no twin.
 - A wiped old half can speak for its successor, so that the pair breaks although the successor has the whole log. Chaos seeds 852000295 and 270110503 showed that on earlier builds, and `TestKnownIssueAWipedOldHalfLetsItsPairBreak` scripts it.
-  In 270112659 and 270112787 an outdated or empty twin takes a number, ends the real half, and then leaves the edge to the other, which breaks. That has no script. We tried no fix for either. Home would have to know a holder's disk, and not only its name.
+  In 270112659, 270112787 and 270113515 an outdated or empty twin takes a number, ends the real half, and then leaves the edge to the other, which breaks. That has no script. We tried no fix for either. Home would have to know a holder's disk, and not only its name.
 - An old machine whose `stamp.json` is damaged counts as a copy, and so as the newer one.

@@ -345,8 +345,12 @@ func (l *Leader) tellHome(now unit.Mono) unit.Mono {
 	if leader, inTouch := l.c.Home(l.home.Group); inTouch && l.home.Greetings == 0 {
 		l.home.Leader = leader
 	}
+	wanted := l.Wanted
+	if wanted.With == nil && l.c.Log.Synced() < wanted.From { // Home would bear witness to a frame that a power loss can still take.
+		wanted.From = 0
+	}
 	return l.home.Greet(now, l.plan, func(to unit.NodeID) {
-		l.c.Env.Send(to, &wire.Pair{Group: l.home.Group, Run: l.head().Run, Pairing: l.Wanted})
+		l.c.Env.Send(to, &wire.Pair{Group: l.home.Group, Run: l.head().Run, Pairing: wanted})
 	})
 }
 

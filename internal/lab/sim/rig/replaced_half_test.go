@@ -107,3 +107,32 @@ func TestOfTwoMachinesWithOneNameOnlyThePairedOneTakesOver(t *testing.T) {
 		c.hasLostNothing(0)
 	})
 }
+
+// The leader's disk stalls on the frame that begins a pairing. It gives the pairing up, and then loses power.
+func TestAPairingThatIsGivenUpNamesNoUnsavedFrame(t *testing.T) {
+	couples(t, plan.TrustAlways, func(c *couple) {
+		leader := c.own
+		c.standby.Kill()
+		c.serves(3*time.Second, "the leader goes on alone")
+		c.Run(2 * time.Second)
+		stalled := false
+		mend := c.loseMessages(func(from, _ unit.NodeID, m wire.Message) bool {
+			if said, ok := m.(*wire.Mirrored); ok && from == c.standby.ID && said.Fit && !stalled {
+				stalled = true
+				leader.Disk.SetHealth(world.Stalled)
+			}
+			return false
+		})
+		c.StartOn(c.standby)
+		c.within(3*time.Second, "the standby has caught up", func() bool { return stalled })
+		c.Run(100 * tick)
+		mend()
+		c.standby.Pause()
+		c.Run(time.Second)
+		leader.Crash(keepNothing)
+		leader.Disk.SetHealth(world.Healthy)
+		c.StartOn(leader)
+		c.serves(5*time.Second, "the leader is back")
+		c.hasLostNothing(0)
+	})
+}
