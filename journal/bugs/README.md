@@ -486,6 +486,8 @@ A story is listed once, under the subject of its title.
 - [An old machine evicted its replacement](an-old-machine-evicted-its-replacement.md)
 - [An old machine stayed while its successor led home](an-old-machine-never-reached-home.md)
 - [A `chown` made an old machine the newer one](a-chown-made-an-old-machine-the-newer.md)
+- [A damaged disk made an old machine the newer one](damage-made-an-old-machine-the-newer.md)
+- [A pairing that was given up named an unsaved frame](a-pairing-named-an-unsaved-frame.md)
 - [Two replaced halves evicted the new pair](two-replaced-halves-evicted-the-new-pair.md)
 - [A resumed leader spent a grant that it had not marked](a-muted-leader-spent-an-unmarked-grant.md)
 - [Twins with one number lost what the backups had](twins-with-one-number.md)
