@@ -334,6 +334,7 @@ Chaos is the simulator with random faults, and the audit tests real processes. I
 - [Limits and bugs](limits-and-bugs.md). Sorting the known issues into assumptions and bugs.
 - [Trying the fixes for replaced machines](trying-replaced-machines.md). A tester found three more ways for an old machine to stay or evict.
 - [Trying the fixes of events, clocks and bad blocks](trying-events-clocks-and-bad-blocks.md). A tester found seven more cases of the same kinds.
+- [Trying the last fixes](trying-the-last-fixes.md). Damaged machines that evict their successors, and the record of callers' requests on the last builds.
 - [Trying the fixes that testers made](trying-the-testers-fixes.md). A last reading of those fixes, and five bugs that stay open.
 - [Trying the fixes of rival refoundings](trying-rival-refoundings.md). They held in a mixed fleet, and one older dead end stays open.
 - [What became of the 81 known issues](fate-of-the-known-issues.md). Which of them the rebuilt recovery ended.
