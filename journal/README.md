@@ -301,9 +301,9 @@ The [bug stories](bugs/README.md) have an index of their own, and [experiments](
 
 ### Models, checkers and audits
 
-- [The doors on one disk](doors-on-one-disk.md). Why tests on real processes failed now and then on a quiet machine.
 Chaos is the simulator with random faults, and the audit tests real processes. In a *second reading*, a model that had not written a change checked that its tests were as strict as before. Audits and second readings record one commit each.
 
+- [The doors on one disk](doors-on-one-disk.md). Why tests on real processes failed now and then on a quiet machine.
 - [Trying the fixes of batches, waits, roles and dark boxes](trying-batches-and-roles.md). A tester's four finds, what held, and a second reading of the tests.
 - [Three tests that failed once frames left before their answers](second-reading-of-the-tails-tests.md). A check of three tests that a fix had changed.
 - [Modelling continue or break](continue-or-break-models.md). The Spin models of today's recovery.
@@ -394,6 +394,7 @@ These say how things are measured, and what each round of changes cost. [Figures
 
 These are records. Their figures, and some of the mechanisms that they measured, belong to the commits that they name.
 
+- [Checking the fixes of losses](checking-the-fixes-of-losses.md)
 - [The figures of 0.9.0, run by run](figures-of-0.9.0.md)
 - [The figures before they were measured again for 0.9.0](figures-before-0.9.0.md)
 - [The figures, as published with 36f29d99](figures-at-36f29d99.md)
