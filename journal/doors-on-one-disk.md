@@ -24,3 +24,11 @@ Other work shared the machine in that run, so 32 tests failed where a quiet mach
 | **A sixth of the cores for each package** | It is one flag, and no test changes. All packages together then run about as many clusters as `verify/e2e` does alone. |
 
 `scripts/test.sh` has the last.
+
+## One more test that failed now and then
+
+`TestAStandbyIsAddedAndRemovedWhileItsEdgeRuns` failed once in two runs of CI on a quiet machine. One request at the gate got `NOT_LEADER`, 49 ms after the gateway had learnt of the standby and 28 ms after the leader was told to stop.
+
+The error had the node's own words. A gateway that knows of a standby waits for the takeover, and otherwise uses other words. But it looks the edge up once for each request, and the gate's three calls took about 30 ms there. So the request had most likely begun before the gateway knew. That was read from the logs and the code, and was not reproduced.
+
+The test already waited until the gateway knew of the standby, since nothing is promised before. It now also waits for the requests that are older than that. No check has changed.

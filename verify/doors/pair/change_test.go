@@ -27,6 +27,7 @@ func TestAStandbyIsAddedAndRemovedWhileItsEdgeRuns(t *testing.T) {
 		_, err := rig.Connect(t, n.gateway, client.Options{Edge: standby}).Status.GetEdge(t.Context(), &v1.GetEdgeRequest{})
 		return err
 	})
+	tr.flows() // A request that it took before then knows of no standby.
 	n.restart(own)
 	tr.flows()
 
