@@ -1,6 +1,7 @@
 //go:build linux
 
-// Bare is the least that a durable server can be: one thread that reads its calls, syncs once and answers.
+// Bare is the least that a durable server can be: one thread that reads its calls, syncs and answers.
+// It syncs as often as an edge with the same topology would: twice on a trusted disk, unless that has trust_sync.
 // It admits everything, has no peers, and would freeze with its disk.
 //
 // It stands in for 'headroom edge' under 'headroom bench --edge-binary', so that it gets the same client, TLS
