@@ -99,7 +99,7 @@ func one(path string) error {
 		return nil
 	}
 	defer f.Close()
-	err := f.Sync()
+	err := File(f)
 	if errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) { // By fsync(2), there is nothing to sync, as in a read-only image.
 		return nil
 	}

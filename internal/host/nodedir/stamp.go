@@ -194,7 +194,7 @@ func syncAnchor(path string) (fileIdentity, error) {
 	}
 	defer f.Close()
 	anchor, err := identify(f.Name())
-	return anchor, errors.Join(err, f.Sync())
+	return anchor, errors.Join(err, fsync.File(f))
 }
 
 // writeStamp fills in the stamp's File, and returns that file's identity with its last ctime.
@@ -209,7 +209,7 @@ func (d *Data) writeStamp(s *stamp) (fileIdentity, error) {
 		return fileIdentity{}, err
 	}
 	s.File.Changed = 0
-	if err := errors.Join(fsync.Commit(f, jsonOf(s)), d.lock.Sync()); err != nil {
+	if err := errors.Join(fsync.Commit(f, jsonOf(s)), fsync.File(d.lock)); err != nil {
 		return fileIdentity{}, err
 	}
 	return identify(path)

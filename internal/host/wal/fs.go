@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"headroom/internal/host/fsync"
 )
 
 // fileSystem is all that the package asks of the machine. Tests use one that fails and loses power.
@@ -134,7 +136,7 @@ func (osFileSystem) SyncDir(dir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Sync(), f.Close())
+	return errors.Join(fsync.File(f), f.Close())
 }
 
 func (osFileSystem) Create(path string) (file, error) {
