@@ -2,131 +2,11 @@ package wal
 
 import (
 	"errors"
-	"maps"
 	"path/filepath"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 )
-
-// debt is what the journal has synced for one file, and the file may lack.
-type debt struct {
-	due     []span // The checkpoint that is under way has these, or an earlier one failed to write them.
-	fresh   []span // These came later.
-	twice   bool
-	failure error // It says why the last checkpoint could not pay.
-}
-
-// debts has them by their paths within the logs' folder.
-type debts struct {
-	mu    sync.Mutex
-	files map[string]*debt
-}
-
-func (d *debts) add(records []record) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for _, r := range records {
-		f := d.files[r.path]
-		if f == nil {
-			f = &debt{}
-			d.files[r.path] = f
-		}
-		f.twice = f.twice || r.twice
-		n := len(f.fresh)
-		switch {
-		case n > 0 && f.fresh[n-1].end() == r.offset:
-			f.fresh[n-1].data = append(f.fresh[n-1].data, r.data...)
-		case n > 0 && f.fresh[n-1].offset == r.offset && len(f.fresh[n-1].data) == len(r.data): // As a receipt does, in every commit.
-			f.fresh[n-1].data = slices.Clone(r.data)
-		default:
-			f.fresh = append(f.fresh, span{slices.Clone(r.data), r.offset})
-		}
-	}
-}
-
-// withLeads appends the records of some entries. A lead is left out if the next checkpoint has it already.
-func (d *debts) withLeads(records []record, entries []entry) []record {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for _, e := range entries {
-		lead := record{e.path, span{e.lead, e.offset - len(e.lead)}, e.twice}
-		var last span
-		if f := d.files[e.path]; f != nil && len(f.fresh) > 0 {
-			last = f.fresh[len(f.fresh)-1]
-		}
-		if len(lead.data) > 0 && (last.offset > lead.offset || last.end() != lead.end()) {
-			records = append(records, lead)
-		}
-		records = append(records, e.record)
-	}
-	return records
-}
-
-// close makes all debts due.
-func (d *debts) close() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for _, f := range d.files {
-		f.due, f.fresh = uncovered(slices.Concat(f.due, f.fresh)), nil
-	}
-}
-
-// uncovered leaves out the spans that a later one replaces. Otherwise a debt would double each time that it is replayed and committed again.
-func uncovered(spans []span) (kept []span) {
-	for i, s := range spans {
-		if !slices.ContainsFunc(spans[i+1:], func(later span) bool { return later.offset <= s.offset && s.end() <= later.end() }) {
-			kept = append(kept, s)
-		}
-	}
-	return kept
-}
-
-func (d *debts) paths() []string {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return slices.Sorted(maps.Keys(d.files))
-}
-
-// to returns a copy of what a file is owed.
-func (d *debts) to(path string) debt {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	f := d.files[path]
-	if f == nil {
-		return debt{}
-	}
-	return debt{f.due, slices.Clone(f.fresh), f.twice, f.failure}
-}
-
-// failure says why a file is to get no more writes for now.
-func (d *debts) failure(path string) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if f := d.files[path]; f != nil {
-		return f.failure
-	}
-	return nil
-}
-
-// unpaid returns the files that do not take their writes.
-func (d *debts) unpaid() []string {
-	return slices.DeleteFunc(d.paths(), func(path string) bool { return d.failure(path) == nil })
-}
-
-// note takes the result of paying what was due to a file.
-func (d *debts) note(path string, left []span, err error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	f := d.files[path]
-	if f.due, f.failure = left, err; err == nil {
-		f.due = nil
-	}
-	if len(f.due)+len(f.fresh) == 0 {
-		delete(d.files, path)
-	}
-}
 
 // checkpoint pays the debts, and lets the journal use their blocks again once its next commit has said so. Commits go on meanwhile.
 // What a file does not take is committed once more, so a bad place in one log holds up no other.
@@ -262,17 +142,14 @@ type paidUp struct {
 
 // read takes the debt first, since a checkpoint may pay and forget it while the file is being read.
 func (p paidUp) read(path string, from, bytes int, read func() ([]byte, error)) ([]byte, error) {
-	owed := p.journal.debts.to(p.journal.within(path))
+	owed := p.journal.debts.copyOf(p.journal.within(path), from, from+bytes)
 	content, err := read()
 	if err != nil {
 		return content, err
 	}
-	for _, s := range slices.Concat(owed.due, owed.fresh) {
-		if s.offset < from+bytes && s.end() > from {
-			s = s.cut(from, from+bytes)
-			content = append(content, make([]byte, max(s.end()-from-len(content), 0))...)
-			copy(content[s.offset-from:], s.data)
-		}
+	for _, s := range owed {
+		content = append(content, make([]byte, max(s.end()-from-len(content), 0))...)
+		copy(content[s.offset-from:], s.data)
 	}
 	return content, nil
 }

@@ -1,8 +1,6 @@
 package wal
 
-import (
-	"bytes"
-)
+import "slices"
 
 // With a journal, a writer touches no file to save a frame. Its writes become entries, and once those are committed the frame is saved.
 // It fills no slots then, since both the journal and its checkpoints write twice.
@@ -19,7 +17,11 @@ func (w *writer) enterBuffer() {
 }
 
 func (w *writer) enter(path string, s span, twice bool) *entry {
-	w.entries = append(w.entries, entry{record: record{w.journal.within(path), span{bytes.Clone(s.data), s.offset}, twice}})
+	from := len(w.entryBytes)
+	if w.entryBytes = append(w.entryBytes, s.data...); len(w.entries) == 0 {
+		w.entries = w.fewEntries[:0]
+	}
+	w.entries = append(w.entries, entry{record: record{w.journal.within(path), span{slices.Clip(w.entryBytes[from:]), s.offset}, twice}})
 	return &w.entries[len(w.entries)-1]
 }
 
@@ -39,10 +41,19 @@ func (w *writer) entered(err error) (frames int, _ error) {
 	if err != nil {
 		return 0, w.rewindOn(err)
 	}
-	w.entries = nil
+	w.dropEntries()
 	w.release()
 	frames, w.unreported = w.unreported, 0
 	return frames, nil
+}
+
+// dropEntries is for when no commit has any of them. The journal keeps copies of its own.
+func (w *writer) dropEntries() {
+	clear(w.fewEntries[:])
+	clear(w.entryBytes)
+	if w.entries, w.entryBytes = nil, w.entryBytes[:0]; cap(w.entryBytes) > writeStep {
+		w.entryBytes = nil
+	}
 }
 
 // syncInJournal is sync for a writer that has a journal, in commits of its own.

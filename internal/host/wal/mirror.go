@@ -61,6 +61,13 @@ func (m *mirror) extend(b []byte, slotSize int) (fits bool) {
 // shorten keeps the last block of the tail. It changes no byte, so an earlier copy of the mirror stays valid.
 func (m *mirror) shorten() { m.tail = m.tail[blockStart(len(m.tail)):] }
 
+// moveTo shortens the tail, and puts it at the start of a buffer with room for as long a one again. That ends all earlier copies.
+func (m *mirror) moveTo(buffer []byte) {
+	buffer = slices.Grow(buffer[:0], len(m.tail))
+	m.shorten()
+	m.tail = append(buffer, m.tail...)
+}
+
 // slot returns the write that puts the tail, and then a seal if one is given, into the slot whose turn it is.
 func (s *segment) slot(buf []byte, seal *piece) span {
 	b := append(append(buf[:0], make([]byte, slotOverhead)...), s.tail...)
