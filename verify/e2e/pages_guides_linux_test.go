@@ -199,7 +199,7 @@ func plansOutages(r *reader) {
 	r.runs("token add")
 	r.save("rules.yml", "groups:\n- name: manual\n  rules:\n  "+strings.ReplaceAll(r.block("LossOfLight"), "\n", "\n  "))
 	r.save("alertmanager.yml", r.block("webhook_configs"))
-	r.sees("cp prod/ca.crt .; "+needProgram(r.t, "amtool")+" check-config alertmanager.yml; "+needProgram(r.t, "promtool")+" check rules rules.yml", "1 receivers", "2 rules found")
+	r.sees("cp prod/ca.crt .; "+needProgram(r.t, "amtool")+" check-config alertmanager.yml; "+needProgram(r.t, "promtool")+" check rules rules.yml", "1 receivers", "3 rules found")
 }
 
 func exportsRejections(r *reader) {

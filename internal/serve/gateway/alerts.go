@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
@@ -31,6 +32,10 @@ const (
 	alertsPath = access.Alerts
 	// outageLabel on an alert names the circuit, duct or node that is down.
 	outageLabel = "headroom_outage"
+	// These name whoever says that it is down, or up again. Alertmanager also resolves an alert whose sender has fallen silent,
+	// and its notification does not show that. So the end of an alert with either label says nothing.
+	downLabel, upLabel = "headroom_down", "headroom_up"
+
 	defaultHold = 30 * time.Second
 
 	// Alertmanager repeats a notification that gets a status of 500 or more, and gives up on any other.
@@ -44,19 +49,21 @@ const (
 
 // notification is the part of the webhook's body that matters here.
 type notification struct {
-	TruncatedAlerts int `json:"truncatedAlerts"`
-	Alerts          []struct {
-		Status      string           `json:"status"`
-		Labels      map[label]string `json:"labels"`
-		Fingerprint string           `json:"fingerprint"`
-	} `json:"alerts"`
+	TruncatedAlerts int     `json:"truncatedAlerts"`
+	Alerts          []alert `json:"alerts"`
+}
+
+type alert struct {
+	Status      string           `json:"status"`
+	Labels      map[label]string `json:"labels"`
+	Fingerprint string           `json:"fingerprint"`
 }
 
 // label is the name of one that matters here. All others share the empty name, so that any number of them take no memory.
 type label string
 
 func (l *label) UnmarshalText(name []byte) error {
-	if *l = ""; string(name) == outageLabel || string(name) == "alertname" {
+	if *l = ""; slices.Contains([]string{outageLabel, downLabel, upLabel, "alertname"}, string(name)) {
 		*l = label(name)
 	}
 	return nil
@@ -161,23 +168,40 @@ func ordersOf(body []byte, givenHold string) (orders []*v1.OutageOrder, faults [
 	if n.TruncatedAlerts > 0 {
 		faults = append(faults, fmt.Sprintf("max_alerts has cut %d off, so leave that setting out", n.TruncatedAlerts))
 	}
+	down := map[string]bool{}
 	for _, a := range n.Alerts {
-		name := a.Labels[outageLabel]
-		// A script may send no fingerprint, and its alarms about two circuits are still two.
-		fingerprint := cmp.Or(a.Fingerprint, fmt.Sprintf("%08x", crc32.ChecksumIEEE([]byte(name))))
-		order := &v1.OutageOrder{Name: name, Alarm: fmt.Sprintf("%.24s/%s", a.Labels["alertname"], fingerprint)}
+		order, witnessed := &v1.OutageOrder{Name: a.Labels[outageLabel], Alarm: a.alarm()}, a.witness() != ""
 		switch {
-		case order.Name == "":
-		case a.Status == "firing":
-			orders = append(orders, order)
-		case a.Status == "resolved":
+		case order.Name == "", witnessed && a.Status == "resolved":
+		case a.Status != "firing" && a.Status != "resolved":
+			faults = append(faults, fmt.Sprintf("alert %.60q is neither firing nor resolved", order.Alarm))
+		case a.Labels[downLabel] != "" && a.Labels[upLabel] != "":
+			faults = append(faults, fmt.Sprintf("alert %.60q has both %s and %s", order.Alarm, downLabel, upLabel))
+		case a.Status == "resolved", a.Labels[upLabel] != "":
 			order.End, order.Hold = true, durationpb.New(hold)
 			orders = append(orders, order)
 		default:
-			faults = append(faults, fmt.Sprintf("alert %.60q is neither firing nor resolved", order.Alarm))
+			orders = append(orders, order)
+			if witnessed {
+				down[order.Alarm] = true
+			}
 		}
 	}
-	return orders, faults, nil
+	// Of two words that both fire, one is from a sender that has stopped, and Alertmanager will soon resolve it.
+	return slices.DeleteFunc(orders, func(o *v1.OutageOrder) bool { return o.End && down[o.Alarm] }), faults, nil
+}
+
+func (a alert) witness() string { return cmp.Or(a.Labels[downLabel], a.Labels[upLabel]) }
+
+// alarm is the same for a witness's two words about one name.
+func (a alert) alarm() string {
+	name := a.Labels[outageLabel]
+	if witness := a.witness(); witness != "" {
+		sum := sha256.Sum256([]byte(name + "\x00" + witness))
+		return fmt.Sprintf("%.24s/%x", witness, sum[:8])
+	}
+	// A script may send no fingerprint, and its alarms about two circuits are still two.
+	return fmt.Sprintf("%.24s/%s", a.Labels["alertname"], cmp.Or(a.Fingerprint, fmt.Sprintf("%08x", crc32.ChecksumIEEE([]byte(name)))))
 }
 
 // changeOutages names the state that it has seen, so that a notification which was given up cannot land after a later one.

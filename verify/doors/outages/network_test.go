@@ -145,3 +145,14 @@ func (a alertmanager) set(name, circuit string, fires bool) {
 	defer answer.Body.Close()
 	rig.Check(a.t, rig.Unless(answer.StatusCode == http.StatusOK, "Alertmanager answers %s", answer.Status))
 }
+
+// active counts the alerts that fire.
+func (a alertmanager) active() int {
+	a.t.Helper()
+	answer, err := http.Get(a.url + "/api/v2/alerts")
+	rig.Check(a.t, err)
+	defer answer.Body.Close()
+	var alerts []struct{}
+	rig.Check(a.t, json.NewDecoder(answer.Body).Decode(&alerts))
+	return len(alerts)
+}
