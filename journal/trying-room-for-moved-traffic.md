@@ -22,7 +22,7 @@ A pair's stranded film kept its room through a takeover, on both kinds of disk, 
 
 At feature version 8 a detour ends once its edge has the plan. After `finish-upgrade` the edge counts what it has stranded, but the plan has no copy. The edge was then killed and the steward restarted, and another edge booked 450 Mbps more of a link of 1,000 that carried 1,200. It booked none if the upgrade came before the cut.
 
-This stays open, and no fix was built. To refuse `finish-upgrade` while anything is stranded would keep the cluster at version 8, where the same room is lost with no fault at all. To keep the detour at version 8 misses whatever 0.9.0 has stranded. A whole fix has the edge report its former routes.
+This was [fixed later](bugs/the-upgrade-forgot-what-was-stranded.md), and no fix was built then. To refuse `finish-upgrade` while anything is stranded would keep the cluster at version 8, where the same room is lost with no fault at all. To keep the detour at version 8 misses whatever 0.9.0 has stranded. A whole fix has the edge report its former routes.
 
 ## Two seeds
 

@@ -75,7 +75,7 @@ circuits:
 // Every change that a command makes goes the same way, that of refound included.
 func TestKnownIssueARescueOfAnUpgradedClusterDoesNotBelieveItsTopology(t *testing.T) {
 	for _, upgraded := range []bool{false, true} {
-		e, a := newScriptedEdge(t)
+		e, a := newEdgeToUpgrade(t)
 		if e.plan = withAddresses(e.plan); upgraded {
 			e.plan.Features = plan.BaseFeatures
 		}

@@ -80,7 +80,7 @@ func TestACommandSignsNoSuccessorOfAnOlderPlanThanItsFolders(t *testing.T) {
 }
 
 func TestFinishUpgradeDoesNotBeginAgainForANodeThatShowsAnUnsignedPlan(t *testing.T) {
-	e, a := newScriptedEdge(t)
+	e, a := newEdgeToUpgrade(t)
 	api := a.to.api
 	e.plan = withAddresses(e.plan)
 	e.plan.Features = plan.BaseFeatures
@@ -171,7 +171,7 @@ func (a *admin) startAgainWith(file string) {
 
 func TestFinishUpgradeIsRepeatedWithEitherFileAfterAnInterruption(t *testing.T) {
 	for again := range 2 {
-		e, a := newScriptedEdge(t)
+		e, a := newEdgeToUpgrade(t)
 		files := beforeSigning(t, e, a)
 		running := a.cmd.Context()
 		interrupted, interrupt := context.WithCancel(running)
@@ -201,7 +201,7 @@ func TestFinishUpgradeIsRepeatedWithEitherFileAfterAnInterruption(t *testing.T) 
 
 // Any of them may win and then be interrupted, so the file must have the key of each from the start.
 func TestRunsOfFinishUpgradeWithOneFileAgreeOnItsKey(t *testing.T) {
-	e, a := newScriptedEdge(t)
+	e, a := newEdgeToUpgrade(t)
 	file := beforeSigning(t, e, a)[0]
 	runs := make([][]firstSigner, 16)
 	var all sync.WaitGroup

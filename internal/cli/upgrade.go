@@ -4,10 +4,13 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 	"headroom/internal/host/nodedir"
 )
 
@@ -46,6 +49,21 @@ func upgraded(old *plan.Plan) *plan.Plan {
 	return placement.Upgrade(old, plan.SupportedFeatures)
 }
 
+// keepStranded has the upgrade keep room for the reservations that are stranded already.
+func (a *admin) keepStranded(old, next *plan.Plan) error {
+	edges, uses := a.askForUses(old)
+	var silent []string
+	for _, id := range edges {
+		if _, heard := uses[id]; !heard {
+			silent = append(silent, old.Nodes[id].Name)
+		}
+	}
+	if len(silent) > 0 {
+		return status.Errorf(codes.Unavailable, "every edge must say what it has booked, and these do not: %s; 'headroom status' says what they wait for", someOf(silent))
+	}
+	return placement.KeepStranded(old, next, uses, func(stewards []unit.StewardID) (placement.Books, error) { return a.holdersAt(old, stewards) })
+}
+
 func (a *admin) finishUpgrade(yes bool) error {
 	seen, fleet, err := a.fetchPlan(&v1.GetPlanRequest{Survey: true})
 	switch {
@@ -70,8 +88,11 @@ func (a *admin) finishUpgrade(yes bool) error {
 	}
 	var signers []firstSigner
 	p, err := a.change(false, func(old *plan.Plan, _ []string) (next *plan.Plan, err error) {
-		if next = upgraded(old); next == old || old.WantsSeal() {
+		if next = upgraded(old); next == old {
 			return next, nil
+		}
+		if err := a.keepStranded(old, next); err != nil || old.WantsSeal() {
+			return next, err
 		}
 		signers, err = a.makeFirstSigners(old)
 		for i, s := range signers { // Two keys add each other, so that either file believes the plan before it lists any signer.

@@ -170,8 +170,13 @@ func CopyCharges(old, next *plan.Plan, books Books) {
 	for i := range made {
 		made[i].Paths = latestOfEach(made[i].Paths)
 	}
+	books.replaceDetours(old, next, earlier, made)
+}
+
+// replaceDetours copies the charges of the detours that a change has made. Each takes the place of its edge's earlier one.
+func (b Books) replaceDetours(old, next *plan.Plan, earlier, made []plan.Detour) {
 	earlier = slices.DeleteFunc(earlier, func(d plan.Detour) bool { return !d.ByProtection && len(detoursOf(made, d.Node)) > 0 })
-	next.Detours = slices.Concat(earlier, books.revise(old, books.restated(next, next.Rank(), made)))
+	next.Detours = slices.Concat(earlier, b.revise(old, b.restated(next, next.Rank(), made)))
 	slices.SortStableFunc(next.Detours, func(a, b plan.Detour) int { return cmp.Compare(a.Node, b.Node) })
 	keepDetours(next)
 }

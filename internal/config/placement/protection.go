@@ -19,14 +19,6 @@ func keepDetours(p *plan.Plan) {
 	p.KeepsDetours = !p.HasInventory() && p.Allows(plan.GrowthFeatures) && (protects || len(p.Detours) > 0)
 }
 
-// Upgrade returns the plan that raises a cluster's feature version. The release before must still be able to read it.
-func Upgrade(old *plan.Plan, to plan.Features) *plan.Plan {
-	return Amend(old, func(next *plan.Plan) {
-		keepDetours(next)
-		next.Features = to
-	})
-}
-
 // StewardsOfProtections lists those whose books SettleDetours needs for the protected paths that cross some links.
 func StewardsOfProtections(p *plan.Plan, links []unit.LinkID) (stewards []unit.StewardID) {
 	for i := range p.Nodes {

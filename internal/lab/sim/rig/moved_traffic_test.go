@@ -1,6 +1,7 @@
 package rig_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -276,26 +277,44 @@ func TestAGrantJustBeforeARerouteHasRoom(t *testing.T) {
 }
 
 // Before the upgrade is finished, a detour ends once its edge has the plan. Afterwards only the leader's memory has the edge's count.
-func TestKnownIssueWhatWasStrandedBeforeFinishUpgradeLosesItsRoomWithItsEdgeAndLeader(t *testing.T) {
-	knownBreach(t, narrowCross, check.Overbooked, func(s *stage, late bool) {
-		finish := func() { s.enactEverywhere(placement.Upgrade(s.Plan(), plan.MendedFeatures), nil) }
-		if !late {
-			finish()
+func TestWhatWasStrandedBeforeFinishUpgradeKeepsItsRoomWithoutItsEdgeAndLeader(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		net func() *topology.Topology
+		cut func(*stage)
+	}{
+		"by an outage": {narrowCross, func(s *stage) { s.orderOutage("EAST", false) }},
+		"by protect":   {func() *topology.Topology { return withProtection(narrowCross()) }, func(s *stage) { s.declare("EAST/east", true) }},
+	} {
+		for _, lives := range []time.Duration{0, time.Second} {
+			t.Run(fmt.Sprint(name, ", and the edge lives for ", lives), func(t *testing.T) {
+				scriptOn(t, c.net, 2, func(s *stage) {
+					film := s.bookFilm()
+					c.cut(s)
+					s.settleDetours()
+					s.Run(2 * time.Second)
+					s.settleDetours()
+					s.enactEverywhere(s.Upgraded(plan.MendedFeatures), nil)
+					if s.Run(lives); lives > 0 {
+						s.settleDetours()
+						s.expectRoomBesideFilm("after the upgrade")
+					}
+					s.Machines[silentEast].Kill()
+					s.changeLeaderOf(wayRound)
+					s.expectRoomBesideFilm("under a leader that has never heard the film's edge")
+
+					s.Start(silentEast)
+					s.Run(3 * time.Second)
+					s.ask(silentEast, call.Request{Op: call.Release, ID: film.ID})
+					s.Run(time.Second)
+					s.expectRoom(liveWest, unit.Gbps, "once the film has ended")
+					if s.settleDetours(); len(s.Plan().Detours) > 0 {
+						s.fatalf("the plan still has %+v", s.Plan().Detours)
+					}
+				}, func(s *stage) { s.FoundAt(plan.GrowthFeatures) })
+			})
 		}
-		s.bookFilm()
-		s.orderOutage("EAST", false)
-		if s.settleDetours(); late {
-			finish()
-		}
-		s.Run(time.Second)
-		s.expectRoomBesideFilm("after the upgrade")
-		s.Machines[silentEast].PowerOff()
-		s.changeLeaderOf(wayRound)
-		admitted := false
-		s.Ask(liveWest, s.vod("tv", 700, time.Minute), func(a *call.Answer) { admitted = a.Outcome == call.OK })
-		s.Run(time.Second)
-		s.promise(!admitted, check.Overbooked, "the west books the room that the film takes")
-	}, func(s *stage) { s.FoundAt(plan.GrowthFeatures) })
+	}
 }
 
 // The fence on the protection holds only idle slack, since the edge had moved everything back long before.

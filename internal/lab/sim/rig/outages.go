@@ -6,6 +6,7 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 )
 
 // LeadersBooks returns what each steward's leader would tell the node that orders changes.
@@ -48,6 +49,21 @@ func (c *Cluster) Unsigned(next *plan.Plan) *plan.Plan {
 func (c *Cluster) Applied(next *plan.Plan) *plan.Plan {
 	if next.Allows(plan.GrowthFeatures) {
 		placement.CopyCharges(c.Plan(), next, c.LeadersBooks())
+	}
+	return next
+}
+
+// Upgraded returns the plan that finish-upgrade makes of the newest. It leaves out the edges that do not run.
+func (c *Cluster) Upgraded(to plan.Features) *plan.Plan {
+	uses := map[unit.NodeID]view.Uses{}
+	for id := range unit.NodeID(len(c.Plan().Nodes)) {
+		if n := c.Node(id); n != nil && c.Plan().Nodes[id].IsEdge() {
+			uses[id] = n.Uses(0)
+		}
+	}
+	next := placement.Upgrade(c.Plan(), to)
+	if err := placement.KeepStranded(c.Plan(), next, uses, func([]unit.StewardID) (placement.Books, error) { return c.LeadersBooks(), nil }); err != nil {
+		panic(err)
 	}
 	return next
 }
