@@ -224,6 +224,7 @@ The [bug stories](bugs/README.md) have an index of their own, and [experiments](
 - [Driving the node on one core](one-core-scheduling.md). Living with Go's scheduler on one core.
 - [Chasing the tail on one busy core](busy-core.md). What delays the slowest answers under load.
 - [An edge's own path, beside a bare server](one-wake-up.md). Counting the context switches of one request.
+- [A lone request's path, and its packets](a-lone-requests-path.md). Datagrams, huge pages and three other changes gain nothing at p99 on separate machines.
 - [Copies that wake nobody](copies-wake-nobody.md). Backups read their copies when they are awake anyway.
 - [One processor, until an edge needs more](one-processor.md). An edge saves CPU by using only one of Go's processors.
 - [The size of the core](the-size-of-the-core.md). A missed aim for the number of lines, and where they are.
