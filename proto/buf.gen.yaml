@@ -11,13 +11,7 @@ plugins:
     out: .
     opt:
       - module=headroom/api
-      - features=marshal+unmarshal+size+pool
-      - pool=headroom/api/headroomv1.BatchRequest
-      - pool=headroom/api/headroomv1.Operation
-      - pool=headroom/api/headroomv1.ReserveRequest
-      - pool=headroom/api/headroomv1.ReleaseRequest
-      - pool=headroom/api/headroomv1.ExtendRequest
-      - pool=headroom/api/headroomv1.EnsureRequest
+      - features=marshal+unmarshal+size
     types: [headroom.v1.AdmissionService]
   - local: [go, run, ../internal/serve/message/generator]
     out: ..

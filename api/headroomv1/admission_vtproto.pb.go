@@ -13,7 +13,6 @@ import (
 	durationpb1 "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb1 "google.golang.org/protobuf/types/known/timestamppb"
 	io "io"
-	sync "sync"
 )
 
 const (
@@ -2754,164 +2753,6 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-var vtprotoPool_ReserveRequest = sync.Pool{
-	New: func() interface{} {
-		return &ReserveRequest{}
-	},
-}
-
-func (m *ReserveRequest) ResetVT() {
-	if m != nil {
-		f0 := m.Links[:0]
-		for _, mm := range m.Options {
-			mm.Reset()
-		}
-		f1 := m.Options[:0]
-		f2 := m.PathLinks[:0]
-		m.Reset()
-		m.Links = f0
-		m.Options = f1
-		m.PathLinks = f2
-	}
-}
-func (m *ReserveRequest) ReturnToVTPool() {
-	if m != nil {
-		m.ResetVT()
-		vtprotoPool_ReserveRequest.Put(m)
-	}
-}
-func ReserveRequestFromVTPool() *ReserveRequest {
-	return vtprotoPool_ReserveRequest.Get().(*ReserveRequest)
-}
-
-var vtprotoPool_EnsureRequest = sync.Pool{
-	New: func() interface{} {
-		return &EnsureRequest{}
-	},
-}
-
-func (m *EnsureRequest) ResetVT() {
-	if m != nil {
-		f0 := m.Links[:0]
-		for _, mm := range m.Options {
-			mm.Reset()
-		}
-		f1 := m.Options[:0]
-		m.Reset()
-		m.Links = f0
-		m.Options = f1
-	}
-}
-func (m *EnsureRequest) ReturnToVTPool() {
-	if m != nil {
-		m.ResetVT()
-		vtprotoPool_EnsureRequest.Put(m)
-	}
-}
-func EnsureRequestFromVTPool() *EnsureRequest {
-	return vtprotoPool_EnsureRequest.Get().(*EnsureRequest)
-}
-
-var vtprotoPool_ReleaseRequest = sync.Pool{
-	New: func() interface{} {
-		return &ReleaseRequest{}
-	},
-}
-
-func (m *ReleaseRequest) ResetVT() {
-	if m != nil {
-		m.Reset()
-	}
-}
-func (m *ReleaseRequest) ReturnToVTPool() {
-	if m != nil {
-		m.ResetVT()
-		vtprotoPool_ReleaseRequest.Put(m)
-	}
-}
-func ReleaseRequestFromVTPool() *ReleaseRequest {
-	return vtprotoPool_ReleaseRequest.Get().(*ReleaseRequest)
-}
-
-var vtprotoPool_ExtendRequest = sync.Pool{
-	New: func() interface{} {
-		return &ExtendRequest{}
-	},
-}
-
-func (m *ExtendRequest) ResetVT() {
-	if m != nil {
-		m.Reset()
-	}
-}
-func (m *ExtendRequest) ReturnToVTPool() {
-	if m != nil {
-		m.ResetVT()
-		vtprotoPool_ExtendRequest.Put(m)
-	}
-}
-func ExtendRequestFromVTPool() *ExtendRequest {
-	return vtprotoPool_ExtendRequest.Get().(*ExtendRequest)
-}
-
-var vtprotoPool_BatchRequest = sync.Pool{
-	New: func() interface{} {
-		return &BatchRequest{}
-	},
-}
-
-func (m *BatchRequest) ResetVT() {
-	if m != nil {
-		for _, mm := range m.Operations {
-			mm.ResetVT()
-		}
-		f0 := m.Operations[:0]
-		m.Reset()
-		m.Operations = f0
-	}
-}
-func (m *BatchRequest) ReturnToVTPool() {
-	if m != nil {
-		m.ResetVT()
-		vtprotoPool_BatchRequest.Put(m)
-	}
-}
-func BatchRequestFromVTPool() *BatchRequest {
-	return vtprotoPool_BatchRequest.Get().(*BatchRequest)
-}
-
-var vtprotoPool_Operation = sync.Pool{
-	New: func() interface{} {
-		return &Operation{}
-	},
-}
-
-func (m *Operation) ResetVT() {
-	if m != nil {
-		if oneof, ok := m.Call.(*Operation_Reserve); ok {
-			oneof.Reserve.ReturnToVTPool()
-		}
-		if oneof, ok := m.Call.(*Operation_Release); ok {
-			oneof.Release.ReturnToVTPool()
-		}
-		if oneof, ok := m.Call.(*Operation_Extend); ok {
-			oneof.Extend.ReturnToVTPool()
-		}
-		if oneof, ok := m.Call.(*Operation_Ensure); ok {
-			oneof.Ensure.ReturnToVTPool()
-		}
-		m.Reset()
-	}
-}
-func (m *Operation) ReturnToVTPool() {
-	if m != nil {
-		m.ResetVT()
-		vtprotoPool_Operation.Put(m)
-	}
-}
-func OperationFromVTPool() *Operation {
-	return vtprotoPool_Operation.Get().(*Operation)
-}
 func (m *Reservation) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5322,14 +5163,7 @@ func (m *ReserveRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if len(m.Options) == cap(m.Options) {
-				m.Options = append(m.Options, &Option{})
-			} else {
-				m.Options = m.Options[:len(m.Options)+1]
-				if m.Options[len(m.Options)-1] == nil {
-					m.Options[len(m.Options)-1] = &Option{}
-				}
-			}
+			m.Options = append(m.Options, &Option{})
 			if err := m.Options[len(m.Options)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -6036,14 +5870,7 @@ func (m *EnsureRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if len(m.Options) == cap(m.Options) {
-				m.Options = append(m.Options, &Option{})
-			} else {
-				m.Options = m.Options[:len(m.Options)+1]
-				if m.Options[len(m.Options)-1] == nil {
-					m.Options[len(m.Options)-1] = &Option{}
-				}
-			}
+			m.Options = append(m.Options, &Option{})
 			if err := m.Options[len(m.Options)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -10014,14 +9841,7 @@ func (m *BatchRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if len(m.Operations) == cap(m.Operations) {
-				m.Operations = append(m.Operations, &Operation{})
-			} else {
-				m.Operations = m.Operations[:len(m.Operations)+1]
-				if m.Operations[len(m.Operations)-1] == nil {
-					m.Operations[len(m.Operations)-1] = &Operation{}
-				}
-			}
+			m.Operations = append(m.Operations, &Operation{})
 			if err := m.Operations[len(m.Operations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -10256,7 +10076,7 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := ReserveRequestFromVTPool()
+				v := &ReserveRequest{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -10297,7 +10117,7 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := ReleaseRequestFromVTPool()
+				v := &ReleaseRequest{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -10338,7 +10158,7 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := ExtendRequestFromVTPool()
+				v := &ExtendRequest{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -10461,7 +10281,7 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := EnsureRequestFromVTPool()
+				v := &EnsureRequest{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}

@@ -96,9 +96,16 @@ func (c Credential) TLS() *tls.Config {
 type Digest string
 
 // DigestOf returns a token's digest. Tokens are random, so a plain hash cannot be searched.
-func DigestOf(token string) Digest {
-	sum := sha256.Sum256([]byte(token))
-	return Digest(hex.EncodeToString(sum[:]))
+func DigestOf(token string) Digest { return Digest(AppendDigest(nil, token)) }
+
+// DigestBytes is the length of a digest.
+const DigestBytes = 2 * sha256.Size
+
+// AppendDigest is DigestOf without garbage.
+func AppendDigest(b []byte, token string) []byte {
+	const usualBytes = 128
+	sum := sha256.Sum256(append(make([]byte, 0, usualBytes), token...))
+	return hex.AppendEncode(b, sum[:])
 }
 
 // Matches reports whether d is the token's digest.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/subtle"
 	"errors"
 	"io"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 
 const (
 	smallBody     = 2 << 10 // This is the most that a Shortcut is shown.
+	longestShown  = 256
 	mostDrained   = 512 << 10
 	drainPatience = 500 * time.Millisecond
 )
@@ -24,10 +26,11 @@ const (
 // Exchange is a request and its response. It and the bytes that it returns are valid only until the
 // request has been answered.
 type Exchange struct {
-	conn *conn
-	call *fasthttp.RequestCtx
-	body body
-	seen bytes.Buffer // the part of body that SmallBody has read
+	conn  *conn
+	call  *fasthttp.RequestCtx
+	body  body
+	seen  bytes.Buffer // the part of body that SmallBody has read
+	shown [6]string    // Header has returned these lately, and the connection's next request is likely to have them too.
 }
 
 func (x *Exchange) begin(call *fasthttp.RequestCtx) {
@@ -47,8 +50,19 @@ func (x *Exchange) PostTarget() []byte {
 }
 
 // Header returns the first value of a request's header, whose name must be in canonical form.
-func (x *Exchange) Header(name string) []byte {
-	return x.call.Request.Header.PeekCanonical([]byte(name))
+func (x *Exchange) Header(name string) string {
+	value := x.call.Request.Header.PeekCanonical([]byte(name))
+	if len(value) == 0 || len(value) > longestShown {
+		return string(value)
+	}
+	for _, shown := range x.shown {
+		if len(shown) == len(value) && subtle.ConstantTimeCompare([]byte(shown), value) == 1 { // Behind a proxy, it may be another's token.
+			return shown
+		}
+	}
+	copy(x.shown[1:], x.shown[:])
+	x.shown[0] = string(value)
+	return x.shown[0]
 }
 
 // SmallBody returns the body if it is small and whole. Either way the Handler can still read all of it.

@@ -39,6 +39,8 @@ type Conn struct {
 	accountAsked sync.Once
 	ownAccount   bool
 
+	derived atomic.Pointer[derivedContext] // See WithValue.
+
 	working   atomic.Int32
 	idleSince atomic.Int64  // This is a reading of sinceStart.
 	arrived   atomic.Int64  // So is this.
@@ -217,6 +219,27 @@ func NewContext(ctx context.Context, c *Conn) context.Context {
 
 // FromContext returns the connection that a call arrived on.
 func FromContext(ctx context.Context) *Conn { return ctx.Value(contextKey{}).(*Conn) }
+
+// derivedContext is what context.WithValue has made of its arguments.
+type derivedContext struct {
+	context.Context
+	parent     context.Context
+	key, value any
+}
+
+// WithValue is context.WithValue, except that calls in a row on one connection share the result if they can.
+func WithValue(ctx context.Context, key, value any) context.Context {
+	c, _ := ctx.Value(contextKey{}).(*Conn)
+	if c == nil {
+		return context.WithValue(ctx, key, value)
+	}
+	last := c.derived.Load()
+	if last == nil || last.parent != ctx || last.key != key || last.value != value {
+		last = &derivedContext{context.WithValue(ctx, key, value), ctx, key, value}
+		c.derived.Store(last)
+	}
+	return last.Context
+}
 
 // MemoryOf returns the memory that a call's connection is counted against.
 func MemoryOf(ctx context.Context) *Memory { return &FromContext(ctx).Party().Memory }

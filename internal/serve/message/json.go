@@ -34,7 +34,10 @@ var byteOrderMark = []byte("\uFEFF")
 // badDuration finds a duration written as 3600 or "1h", for which the library's message is no help.
 var badDuration = regexp.MustCompile(`"(ttl|wait)"\s*:\s*(\d|"[\d.]*([^\d.s]|s[^"]))`)
 
-func (JSON) Unmarshal(b []byte, m any) error {
+func (JSON) Unmarshal(b []byte, m any) error { return (*Arena)(nil).ReadJSON(b, m) }
+
+// ReadJSON reads a request into an empty message.
+func (a *Arena) ReadJSON(b []byte, m any) error {
 	b = bytes.TrimPrefix(b, byteOrderMark)
 	if len(b) == 0 {
 		return nil
@@ -42,7 +45,7 @@ func (JSON) Unmarshal(b []byte, m any) error {
 	if err := checkShape(b, m.(proto.Message)); err != nil {
 		return err
 	}
-	if plain := readPlain(b, m); plain {
+	if plain := a.readPlain(b, m); plain {
 		return nil
 	}
 	err := protojson.Unmarshal(b, m.(proto.Message))

@@ -72,10 +72,13 @@ func enterList(in *json.Decoder, field string) bool {
 	return false
 }
 
+// mostMessages may lie within a request. An operation has a request, a ttl and a wait beside its options.
+const mostMessages = (4 + call.MaxOptions) * api.MaxBatch
+
 // CheckWire is checkShape for a request in protobuf. It leaves what is malformed to the decoder.
 func CheckWire(b []byte, m proto.Message) error {
-	const most, leastBytes = (4 + call.MaxOptions) * api.MaxBatch, 2 // An operation has a request, a ttl and a wait beside its options.
-	if len(b) > most*leastBytes && messagesLeft(b, m.ProtoReflect().Descriptor(), most) < 0 {
+	const leastBytes = 2
+	if len(b) > mostMessages*leastBytes && messagesLeft(b, m.ProtoReflect().Descriptor(), mostMessages) < 0 {
 		return errTooMuch
 	}
 	return nil

@@ -3,6 +3,8 @@
 package message
 
 import (
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	headroomv1 "headroom/api/headroomv1"
 )
 
@@ -470,435 +472,1360 @@ func (r *plainReader) message(m any) {
 	}
 }
 
-func (r *plainReader) ensureRequest(m *headroomv1.EnsureRequest) *headroomv1.EnsureRequest {
-	m.Reset()
+func (r *plainReader) ensureRequest(m *headroomv1.EnsureRequest) {
 	var seen fieldSet
 	for more := r.open('{', '}'); more; more = r.next('}') {
 		switch string(r.key()) {
 		case "id":
 			r.once(&seen, 1<<0)
-			m.Id = r.string()
+			v := r.arena.passing(r.bytes())
+			m.Id = v
 		case "sequence":
 			r.once(&seen, 1<<1)
-			m.Sequence = r.uint64()
+			v := r.uint64()
+			m.Sequence = v
 		case "path":
 			r.once(&seen, 1<<2)
-			m.Path = r.string()
+			v := r.arena.name(r.bytes())
+			m.Path = v
 		case "links":
 			r.once(&seen, 1<<3)
 			for more := r.open('[', ']'); more; more = r.next(']') {
-				m.Links = append(m.Links, r.string())
+				v := r.arena.name(r.bytes())
+				m.Links = r.arena.extendString(m.Links, v)
 			}
 		case "kbps":
 			r.once(&seen, 1<<4)
-			m.Kbps = r.uint32()
+			v := r.uint32()
+			m.Kbps = v
 		case "ttl":
 			r.once(&seen, 1<<5)
-			m.Ttl = r.duration()
+			v := r.arena.newDuration()
+			r.duration(v)
+			m.Ttl = v
 		case "class":
 			r.once(&seen, 1<<6)
-			m.Class = r.string()
+			v := r.arena.name(r.bytes())
+			m.Class = v
 		case "group":
 			r.once(&seen, 1<<7)
-			m.Group = r.string()
+			v := r.arena.name(r.bytes())
+			m.Group = v
 		case "options":
 			r.once(&seen, 1<<8)
 			for more := r.open('[', ']'); more; more = r.next(']') {
-				m.Options = append(m.Options, r.option(new(headroomv1.Option)))
+				v := r.arena.newOption()
+				r.option(v)
+				m.Options = r.arena.extendOption(m.Options, v)
 			}
 		case "owner":
 			r.once(&seen, 1<<9)
-			m.Owner = r.string()
+			v := r.arena.passing(r.bytes())
+			m.Owner = v
 		case "wait":
 			r.once(&seen, 1<<10)
-			m.Wait = r.duration()
+			v := r.arena.newDuration()
+			r.duration(v)
+			m.Wait = v
 		case "tenant":
 			r.once(&seen, 1<<11)
-			m.Tenant = r.string()
+			v := r.arena.name(r.bytes())
+			m.Tenant = v
 		default:
 			r.decline()
 		}
 	}
-	return m
 }
 
-func (r *plainReader) option(m *headroomv1.Option) *headroomv1.Option {
-	m.Reset()
+func (r *plainReader) option(m *headroomv1.Option) {
 	var seen fieldSet
 	for more := r.open('{', '}'); more; more = r.next('}') {
 		switch string(r.key()) {
 		case "path":
 			r.once(&seen, 1<<0)
-			m.Path = r.string()
+			v := r.arena.name(r.bytes())
+			m.Path = v
 		case "links":
 			r.once(&seen, 1<<1)
 			for more := r.open('[', ']'); more; more = r.next(']') {
-				m.Links = append(m.Links, r.string())
+				v := r.arena.name(r.bytes())
+				m.Links = r.arena.extendString(m.Links, v)
 			}
 		case "kbps":
 			r.once(&seen, 1<<2)
-			m.Kbps = r.uint32()
+			v := r.uint32()
+			m.Kbps = v
 		case "group":
 			r.once(&seen, 1<<3)
-			m.Group = r.string()
+			v := r.arena.name(r.bytes())
+			m.Group = v
 		default:
 			r.decline()
 		}
 	}
-	return m
 }
 
-func (r *plainReader) reserveRequest(m *headroomv1.ReserveRequest) *headroomv1.ReserveRequest {
-	m.Reset()
+func (r *plainReader) reserveRequest(m *headroomv1.ReserveRequest) {
 	var seen fieldSet
 	for more := r.open('{', '}'); more; more = r.next('}') {
 		switch string(r.key()) {
 		case "id":
 			r.once(&seen, 1<<0)
-			m.Id = r.string()
+			v := r.arena.passing(r.bytes())
+			m.Id = v
 		case "path":
 			r.once(&seen, 1<<1)
-			m.Path = r.string()
+			v := r.arena.name(r.bytes())
+			m.Path = v
 		case "links":
 			r.once(&seen, 1<<2)
 			for more := r.open('[', ']'); more; more = r.next(']') {
-				m.Links = append(m.Links, r.string())
+				v := r.arena.name(r.bytes())
+				m.Links = r.arena.extendString(m.Links, v)
 			}
 		case "kbps":
 			r.once(&seen, 1<<3)
-			m.Kbps = r.uint32()
+			v := r.uint32()
+			m.Kbps = v
 		case "ttl":
 			r.once(&seen, 1<<4)
-			m.Ttl = r.duration()
+			v := r.arena.newDuration()
+			r.duration(v)
+			m.Ttl = v
 		case "class":
 			r.once(&seen, 1<<5)
-			m.Class = r.string()
+			v := r.arena.name(r.bytes())
+			m.Class = v
 		case "group":
 			r.once(&seen, 1<<6)
-			m.Group = r.string()
+			v := r.arena.name(r.bytes())
+			m.Group = v
 		case "options":
 			r.once(&seen, 1<<7)
 			for more := r.open('[', ']'); more; more = r.next(']') {
-				m.Options = append(m.Options, r.option(new(headroomv1.Option)))
+				v := r.arena.newOption()
+				r.option(v)
+				m.Options = r.arena.extendOption(m.Options, v)
 			}
 		case "owner":
 			r.once(&seen, 1<<8)
-			m.Owner = r.string()
+			v := r.arena.passing(r.bytes())
+			m.Owner = v
 		case "wait":
 			r.once(&seen, 1<<9)
-			m.Wait = r.duration()
+			v := r.arena.newDuration()
+			r.duration(v)
+			m.Wait = v
 		case "revision":
 			r.once(&seen, 1<<10)
-			m.Revision = r.uint64()
+			v := r.uint64()
+			m.Revision = v
 		case "linksKey", "links_key":
 			r.once(&seen, 1<<11)
-			m.LinksKey = r.string()
+			v := r.arena.name(r.bytes())
+			m.LinksKey = v
 		case "pathLinks", "path_links":
 			r.once(&seen, 1<<12)
 			for more := r.open('[', ']'); more; more = r.next(']') {
-				m.PathLinks = append(m.PathLinks, r.string())
+				v := r.arena.name(r.bytes())
+				m.PathLinks = r.arena.extendString(m.PathLinks, v)
 			}
 		case "tenant":
 			r.once(&seen, 1<<13)
-			m.Tenant = r.string()
+			v := r.arena.name(r.bytes())
+			m.Tenant = v
 		case "madeAt", "made_at":
 			r.once(&seen, 1<<14)
-			m.MadeAt = r.timestamp()
+			v := r.arena.newTimestamp()
+			r.timestamp(v)
+			m.MadeAt = v
 		default:
 			r.decline()
 		}
 	}
-	return m
 }
 
-func (r *plainReader) releaseRequest(m *headroomv1.ReleaseRequest) *headroomv1.ReleaseRequest {
-	m.Reset()
+func (r *plainReader) releaseRequest(m *headroomv1.ReleaseRequest) {
 	var seen fieldSet
 	for more := r.open('{', '}'); more; more = r.next('}') {
 		switch string(r.key()) {
 		case "id":
 			r.once(&seen, 1<<0)
-			m.Id = r.string()
+			v := r.arena.passing(r.bytes())
+			m.Id = v
 		case "revision":
 			r.once(&seen, 1<<1)
-			m.Revision = r.uint64()
+			v := r.uint64()
+			m.Revision = v
 		case "tenant":
 			r.once(&seen, 1<<2)
-			m.Tenant = r.string()
+			v := r.arena.name(r.bytes())
+			m.Tenant = v
 		case "note":
 			r.once(&seen, 1<<3)
-			m.Note = r.uint32()
+			v := r.uint32()
+			m.Note = v
 		case "sequence":
 			r.once(&seen, 1<<4)
-			m.Sequence = r.uint64()
+			v := r.uint64()
+			m.Sequence = v
 		default:
 			r.decline()
 		}
 	}
-	return m
 }
 
-func (r *plainReader) extendRequest(m *headroomv1.ExtendRequest) *headroomv1.ExtendRequest {
-	m.Reset()
+func (r *plainReader) extendRequest(m *headroomv1.ExtendRequest) {
 	var seen fieldSet
 	for more := r.open('{', '}'); more; more = r.next('}') {
 		switch string(r.key()) {
 		case "id":
 			r.once(&seen, 1<<0)
-			m.Id = r.string()
+			v := r.arena.passing(r.bytes())
+			m.Id = v
 		case "ttl":
 			r.once(&seen, 1<<1)
-			m.Until = &headroomv1.ExtendRequest_Ttl{Ttl: r.duration()}
+			v := r.arena.newDuration()
+			r.duration(v)
+			one := r.arena.newExtendRequest_Ttl()
+			one.Ttl, m.Until = v, one
 		case "expiresAt", "expires_at":
 			r.once(&seen, 1<<1)
-			m.Until = &headroomv1.ExtendRequest_ExpiresAt{ExpiresAt: r.timestamp()}
+			v := r.arena.newTimestamp()
+			r.timestamp(v)
+			one := r.arena.newExtendRequest_ExpiresAt()
+			one.ExpiresAt, m.Until = v, one
 		case "revision":
 			r.once(&seen, 1<<3)
-			m.Revision = r.uint64()
+			v := r.uint64()
+			m.Revision = v
 		case "tenant":
 			r.once(&seen, 1<<4)
-			m.Tenant = r.string()
+			v := r.arena.name(r.bytes())
+			m.Tenant = v
 		default:
 			r.decline()
 		}
 	}
-	return m
 }
 
-func (r *plainReader) modifyRequest(m *headroomv1.ModifyRequest) *headroomv1.ModifyRequest {
-	m.Reset()
+func (r *plainReader) modifyRequest(m *headroomv1.ModifyRequest) {
 	var seen fieldSet
 	for more := r.open('{', '}'); more; more = r.next('}') {
 		switch string(r.key()) {
 		case "id":
 			r.once(&seen, 1<<0)
-			m.Id = r.string()
+			v := r.arena.passing(r.bytes())
+			m.Id = v
 		case "path":
 			r.once(&seen, 1<<1)
-			m.Path = r.string()
+			v := r.arena.name(r.bytes())
+			m.Path = v
 		case "links":
 			r.once(&seen, 1<<2)
 			for more := r.open('[', ']'); more; more = r.next(']') {
-				m.Links = append(m.Links, r.string())
+				v := r.arena.name(r.bytes())
+				m.Links = r.arena.extendString(m.Links, v)
 			}
 		case "kbps":
 			r.once(&seen, 1<<3)
-			m.Kbps = new(r.uint32())
+			v := r.uint32()
+			m.Kbps = r.arena.newUint32()
+			*m.Kbps = v
 		case "group":
 			r.once(&seen, 1<<4)
-			m.Group = new(r.string())
+			v := r.arena.name(r.bytes())
+			m.Group = r.arena.newString()
+			*m.Group = v
 		case "options":
 			r.once(&seen, 1<<5)
 			for more := r.open('[', ']'); more; more = r.next(']') {
-				m.Options = append(m.Options, r.option(new(headroomv1.Option)))
+				v := r.arena.newOption()
+				r.option(v)
+				m.Options = r.arena.extendOption(m.Options, v)
 			}
 		case "wait":
 			r.once(&seen, 1<<6)
-			m.Wait = r.duration()
+			v := r.arena.newDuration()
+			r.duration(v)
+			m.Wait = v
 		case "revision":
 			r.once(&seen, 1<<7)
-			m.Revision = r.uint64()
+			v := r.uint64()
+			m.Revision = v
 		case "linksKey", "links_key":
 			r.once(&seen, 1<<8)
-			m.LinksKey = r.string()
+			v := r.arena.name(r.bytes())
+			m.LinksKey = v
 		case "pathLinks", "path_links":
 			r.once(&seen, 1<<9)
 			for more := r.open('[', ']'); more; more = r.next(']') {
-				m.PathLinks = append(m.PathLinks, r.string())
+				v := r.arena.name(r.bytes())
+				m.PathLinks = r.arena.extendString(m.PathLinks, v)
 			}
 		case "incarnation":
 			r.once(&seen, 1<<10)
-			m.Incarnation = new(r.uint64())
+			v := r.uint64()
+			m.Incarnation = r.arena.newUint64()
+			*m.Incarnation = v
 		case "tenant":
 			r.once(&seen, 1<<11)
-			m.Tenant = r.string()
+			v := r.arena.name(r.bytes())
+			m.Tenant = v
 		default:
 			r.decline()
 		}
 	}
-	return m
 }
 
-func (r *plainReader) hintRequest(m *headroomv1.HintRequest) *headroomv1.HintRequest {
-	m.Reset()
+func (r *plainReader) hintRequest(m *headroomv1.HintRequest) {
 	var seen fieldSet
 	for more := r.open('{', '}'); more; more = r.next('}') {
 		switch string(r.key()) {
 		case "id":
 			r.once(&seen, 1<<0)
-			m.Id = r.string()
+			v := r.arena.passing(r.bytes())
+			m.Id = v
 		case "path":
 			r.once(&seen, 1<<1)
-			m.Path = r.string()
+			v := r.arena.name(r.bytes())
+			m.Path = v
 		case "links":
 			r.once(&seen, 1<<2)
 			for more := r.open('[', ']'); more; more = r.next(']') {
-				m.Links = append(m.Links, r.string())
+				v := r.arena.name(r.bytes())
+				m.Links = r.arena.extendString(m.Links, v)
 			}
 		case "kbps":
 			r.once(&seen, 1<<3)
-			m.Kbps = r.uint32()
+			v := r.uint32()
+			m.Kbps = v
 		case "class":
 			r.once(&seen, 1<<4)
-			m.Class = r.string()
+			v := r.arena.name(r.bytes())
+			m.Class = v
 		case "group":
 			r.once(&seen, 1<<5)
-			m.Group = r.string()
+			v := r.arena.name(r.bytes())
+			m.Group = v
 		case "owner":
 			r.once(&seen, 1<<6)
-			m.Owner = r.string()
+			v := r.arena.passing(r.bytes())
+			m.Owner = v
 		case "tenant":
 			r.once(&seen, 1<<7)
-			m.Tenant = r.string()
+			v := r.arena.name(r.bytes())
+			m.Tenant = v
 		default:
 			r.decline()
 		}
 	}
-	return m
 }
 
-func (r *plainReader) getRequest(m *headroomv1.GetRequest) *headroomv1.GetRequest {
-	m.Reset()
+func (r *plainReader) getRequest(m *headroomv1.GetRequest) {
 	var seen fieldSet
 	for more := r.open('{', '}'); more; more = r.next('}') {
 		switch string(r.key()) {
 		case "id":
 			r.once(&seen, 1<<0)
-			m.Id = r.string()
+			v := r.arena.passing(r.bytes())
+			m.Id = v
 		case "tenant":
 			r.once(&seen, 1<<1)
-			m.Tenant = r.string()
+			v := r.arena.name(r.bytes())
+			m.Tenant = v
 		default:
 			r.decline()
 		}
 	}
-	return m
 }
 
-func (r *plainReader) listRequest(m *headroomv1.ListRequest) *headroomv1.ListRequest {
-	m.Reset()
+func (r *plainReader) listRequest(m *headroomv1.ListRequest) {
 	var seen fieldSet
 	for more := r.open('{', '}'); more; more = r.next('}') {
 		switch string(r.key()) {
 		case "pageSize", "page_size":
 			r.once(&seen, 1<<0)
-			m.PageSize = r.uint32()
+			v := r.uint32()
+			m.PageSize = v
 		case "pageToken", "page_token":
 			r.once(&seen, 1<<1)
-			m.PageToken = r.string()
+			v := r.arena.name(r.bytes())
+			m.PageToken = v
 		case "owner":
 			r.once(&seen, 1<<2)
-			m.Owner = r.string()
+			v := r.arena.passing(r.bytes())
+			m.Owner = v
 		case "after":
 			r.once(&seen, 1<<3)
-			m.After = r.string()
+			v := r.arena.name(r.bytes())
+			m.After = v
 		case "tenant":
 			r.once(&seen, 1<<4)
-			m.Tenant = new(r.string())
+			v := r.arena.name(r.bytes())
+			m.Tenant = r.arena.newString()
+			*m.Tenant = v
 		case "stranded":
 			r.once(&seen, 1<<5)
-			m.Stranded = r.bool()
+			v := r.bool()
+			m.Stranded = v
 		default:
 			r.decline()
 		}
 	}
-	return m
 }
 
-func (r *plainReader) batchRequest(m *headroomv1.BatchRequest) *headroomv1.BatchRequest {
-	m.Reset()
+func (r *plainReader) batchRequest(m *headroomv1.BatchRequest) {
 	var seen fieldSet
 	for more := r.open('{', '}'); more; more = r.next('}') {
 		switch string(r.key()) {
 		case "operations":
 			r.once(&seen, 1<<0)
 			for more := r.open('[', ']'); more; more = r.next(']') {
-				m.Operations = append(m.Operations, r.operation(new(headroomv1.Operation)))
+				v := r.arena.newOperation()
+				r.operation(v)
+				m.Operations = r.arena.extendOperation(m.Operations, v)
 			}
 		case "tag":
 			r.once(&seen, 1<<1)
-			m.Tag = new(r.uint32())
+			v := r.uint32()
+			m.Tag = r.arena.newUint32()
+			*m.Tag = v
 		case "atomic":
 			r.once(&seen, 1<<2)
-			m.Atomic = r.bool()
+			v := r.bool()
+			m.Atomic = v
 		default:
 			r.decline()
 		}
 	}
-	return m
 }
 
-func (r *plainReader) operation(m *headroomv1.Operation) *headroomv1.Operation {
-	m.Reset()
+func (r *plainReader) operation(m *headroomv1.Operation) {
 	var seen fieldSet
 	for more := r.open('{', '}'); more; more = r.next('}') {
 		switch string(r.key()) {
 		case "reserve":
 			r.once(&seen, 1<<0)
-			m.Call = &headroomv1.Operation_Reserve{Reserve: r.reserveRequest(new(headroomv1.ReserveRequest))}
+			v := r.arena.newReserveRequest()
+			r.reserveRequest(v)
+			one := r.arena.newOperation_Reserve()
+			one.Reserve, m.Call = v, one
 		case "release":
 			r.once(&seen, 1<<0)
-			m.Call = &headroomv1.Operation_Release{Release: r.releaseRequest(new(headroomv1.ReleaseRequest))}
+			v := r.arena.newReleaseRequest()
+			r.releaseRequest(v)
+			one := r.arena.newOperation_Release()
+			one.Release, m.Call = v, one
 		case "extend":
 			r.once(&seen, 1<<0)
-			m.Call = &headroomv1.Operation_Extend{Extend: r.extendRequest(new(headroomv1.ExtendRequest))}
+			v := r.arena.newExtendRequest()
+			r.extendRequest(v)
+			one := r.arena.newOperation_Extend()
+			one.Extend, m.Call = v, one
 		case "modify":
 			r.once(&seen, 1<<0)
-			m.Call = &headroomv1.Operation_Modify{Modify: r.modifyRequest(new(headroomv1.ModifyRequest))}
+			v := r.arena.newModifyRequest()
+			r.modifyRequest(v)
+			one := r.arena.newOperation_Modify()
+			one.Modify, m.Call = v, one
 		case "get":
 			r.once(&seen, 1<<0)
-			m.Call = &headroomv1.Operation_Get{Get: r.getRequest(new(headroomv1.GetRequest))}
+			v := r.arena.newGetRequest()
+			r.getRequest(v)
+			one := r.arena.newOperation_Get()
+			one.Get, m.Call = v, one
 		case "ensure":
 			r.once(&seen, 1<<0)
-			m.Call = &headroomv1.Operation_Ensure{Ensure: r.ensureRequest(new(headroomv1.EnsureRequest))}
+			v := r.arena.newEnsureRequest()
+			r.ensureRequest(v)
+			one := r.arena.newOperation_Ensure()
+			one.Ensure, m.Call = v, one
 		case "hint":
 			r.once(&seen, 1<<0)
-			m.Call = &headroomv1.Operation_Hint{Hint: r.hintRequest(new(headroomv1.HintRequest))}
+			v := r.arena.newHintRequest()
+			r.hintRequest(v)
+			one := r.arena.newOperation_Hint()
+			one.Hint, m.Call = v, one
 		default:
 			r.decline()
 		}
 	}
-	return m
 }
 
-func (r *plainReader) listEventsRequest(m *headroomv1.ListEventsRequest) *headroomv1.ListEventsRequest {
-	m.Reset()
+func (r *plainReader) listEventsRequest(m *headroomv1.ListEventsRequest) {
 	var seen fieldSet
 	for more := r.open('{', '}'); more; more = r.next('}') {
 		switch string(r.key()) {
 		case "after":
 			r.once(&seen, 1<<0)
-			m.After = r.string()
+			v := r.arena.name(r.bytes())
+			m.After = v
 		case "pageSize", "page_size":
 			r.once(&seen, 1<<1)
-			m.PageSize = r.uint32()
+			v := r.uint32()
+			m.PageSize = v
 		case "tenant":
 			r.once(&seen, 1<<2)
-			m.Tenant = new(r.string())
+			v := r.arena.name(r.bytes())
+			m.Tenant = r.arena.newString()
+			*m.Tenant = v
 		case "pastGaps", "past_gaps":
 			r.once(&seen, 1<<3)
-			m.PastGaps = r.bool()
+			v := r.bool()
+			m.PastGaps = v
 		default:
 			r.decline()
 		}
 	}
-	return m
 }
 
-func (r *plainReader) listRejectionsRequest(m *headroomv1.ListRejectionsRequest) *headroomv1.ListRejectionsRequest {
-	m.Reset()
+func (r *plainReader) listRejectionsRequest(m *headroomv1.ListRejectionsRequest) {
 	var seen fieldSet
 	for more := r.open('{', '}'); more; more = r.next('}') {
 		switch string(r.key()) {
 		case "owner":
 			r.once(&seen, 1<<0)
-			m.Owner = r.string()
+			v := r.arena.passing(r.bytes())
+			m.Owner = v
 		case "tenant":
 			r.once(&seen, 1<<1)
-			m.Tenant = new(r.string())
+			v := r.arena.name(r.bytes())
+			m.Tenant = r.arena.newString()
+			*m.Tenant = v
 		default:
 			r.decline()
 		}
 	}
-	return m
+}
+
+func (r *wireReader) message(m any) {
+	switch m := m.(type) {
+	case *headroomv1.EnsureRequest:
+		r.ensureRequest(m)
+	case *headroomv1.Option:
+		r.option(m)
+	case *headroomv1.ReserveRequest:
+		r.reserveRequest(m)
+	case *headroomv1.ReleaseRequest:
+		r.releaseRequest(m)
+	case *headroomv1.ExtendRequest:
+		r.extendRequest(m)
+	case *headroomv1.ModifyRequest:
+		r.modifyRequest(m)
+	case *headroomv1.HintRequest:
+		r.hintRequest(m)
+	case *headroomv1.GetRequest:
+		r.getRequest(m)
+	case *headroomv1.ListRequest:
+		r.listRequest(m)
+	case *headroomv1.BatchRequest:
+		r.batchRequest(m)
+	case *headroomv1.Operation:
+		r.operation(m)
+	case *headroomv1.ListEventsRequest:
+		r.listEventsRequest(m)
+	case *headroomv1.ListRejectionsRequest:
+		r.listRejectionsRequest(m)
+	default:
+		r.decline()
+	}
+}
+
+func (r *wireReader) ensureRequest(m *headroomv1.EnsureRequest) {
+	var seen fieldSet
+	for r.more() {
+		switch r.key() {
+		case 1<<3 | 2:
+			r.once(&seen, 1<<0)
+			v := r.arena.passing(r.bytes())
+			m.Id = v
+		case 2<<3 | 0:
+			r.once(&seen, 1<<1)
+			v := r.uint64()
+			m.Sequence = v
+		case 3<<3 | 2:
+			r.once(&seen, 1<<2)
+			v := r.arena.name(r.bytes())
+			m.Path = v
+		case 4<<3 | 2:
+			v := r.arena.name(r.bytes())
+			m.Links = r.arena.extendString(m.Links, v)
+		case 5<<3 | 0:
+			r.once(&seen, 1<<4)
+			v := r.uint32()
+			m.Kbps = v
+		case 6<<3 | 2:
+			r.once(&seen, 1<<5)
+			v := r.arena.newDuration()
+			outer := r.enter()
+			r.duration(v)
+			r.leave(outer)
+			m.Ttl = v
+		case 7<<3 | 2:
+			r.once(&seen, 1<<6)
+			v := r.arena.name(r.bytes())
+			m.Class = v
+		case 8<<3 | 2:
+			r.once(&seen, 1<<7)
+			v := r.arena.name(r.bytes())
+			m.Group = v
+		case 9<<3 | 2:
+			v := r.arena.newOption()
+			outer := r.enter()
+			r.option(v)
+			r.leave(outer)
+			m.Options = r.arena.extendOption(m.Options, v)
+		case 10<<3 | 2:
+			r.once(&seen, 1<<9)
+			v := r.arena.passing(r.bytes())
+			m.Owner = v
+		case 11<<3 | 2:
+			r.once(&seen, 1<<10)
+			v := r.arena.newDuration()
+			outer := r.enter()
+			r.duration(v)
+			r.leave(outer)
+			m.Wait = v
+		case 12<<3 | 2:
+			r.once(&seen, 1<<11)
+			v := r.arena.name(r.bytes())
+			m.Tenant = v
+		default:
+			r.decline()
+		}
+	}
+}
+
+func (r *wireReader) option(m *headroomv1.Option) {
+	var seen fieldSet
+	for r.more() {
+		switch r.key() {
+		case 1<<3 | 2:
+			r.once(&seen, 1<<0)
+			v := r.arena.name(r.bytes())
+			m.Path = v
+		case 2<<3 | 2:
+			v := r.arena.name(r.bytes())
+			m.Links = r.arena.extendString(m.Links, v)
+		case 3<<3 | 0:
+			r.once(&seen, 1<<2)
+			v := r.uint32()
+			m.Kbps = v
+		case 4<<3 | 2:
+			r.once(&seen, 1<<3)
+			v := r.arena.name(r.bytes())
+			m.Group = v
+		default:
+			r.decline()
+		}
+	}
+}
+
+func (r *wireReader) reserveRequest(m *headroomv1.ReserveRequest) {
+	var seen fieldSet
+	for r.more() {
+		switch r.key() {
+		case 1<<3 | 2:
+			r.once(&seen, 1<<0)
+			v := r.arena.passing(r.bytes())
+			m.Id = v
+		case 2<<3 | 2:
+			r.once(&seen, 1<<1)
+			v := r.arena.name(r.bytes())
+			m.Path = v
+		case 3<<3 | 2:
+			v := r.arena.name(r.bytes())
+			m.Links = r.arena.extendString(m.Links, v)
+		case 4<<3 | 0:
+			r.once(&seen, 1<<3)
+			v := r.uint32()
+			m.Kbps = v
+		case 5<<3 | 2:
+			r.once(&seen, 1<<4)
+			v := r.arena.newDuration()
+			outer := r.enter()
+			r.duration(v)
+			r.leave(outer)
+			m.Ttl = v
+		case 6<<3 | 2:
+			r.once(&seen, 1<<5)
+			v := r.arena.name(r.bytes())
+			m.Class = v
+		case 7<<3 | 2:
+			r.once(&seen, 1<<6)
+			v := r.arena.name(r.bytes())
+			m.Group = v
+		case 8<<3 | 2:
+			v := r.arena.newOption()
+			outer := r.enter()
+			r.option(v)
+			r.leave(outer)
+			m.Options = r.arena.extendOption(m.Options, v)
+		case 9<<3 | 2:
+			r.once(&seen, 1<<8)
+			v := r.arena.passing(r.bytes())
+			m.Owner = v
+		case 10<<3 | 2:
+			r.once(&seen, 1<<9)
+			v := r.arena.newDuration()
+			outer := r.enter()
+			r.duration(v)
+			r.leave(outer)
+			m.Wait = v
+		case 11<<3 | 0:
+			r.once(&seen, 1<<10)
+			v := r.uint64()
+			m.Revision = v
+		case 12<<3 | 2:
+			r.once(&seen, 1<<11)
+			v := r.arena.name(r.bytes())
+			m.LinksKey = v
+		case 13<<3 | 2:
+			v := r.arena.name(r.bytes())
+			m.PathLinks = r.arena.extendString(m.PathLinks, v)
+		case 14<<3 | 2:
+			r.once(&seen, 1<<13)
+			v := r.arena.name(r.bytes())
+			m.Tenant = v
+		case 15<<3 | 2:
+			r.once(&seen, 1<<14)
+			v := r.arena.newTimestamp()
+			outer := r.enter()
+			r.timestamp(v)
+			r.leave(outer)
+			m.MadeAt = v
+		default:
+			r.decline()
+		}
+	}
+}
+
+func (r *wireReader) releaseRequest(m *headroomv1.ReleaseRequest) {
+	var seen fieldSet
+	for r.more() {
+		switch r.key() {
+		case 1<<3 | 2:
+			r.once(&seen, 1<<0)
+			v := r.arena.passing(r.bytes())
+			m.Id = v
+		case 2<<3 | 0:
+			r.once(&seen, 1<<1)
+			v := r.uint64()
+			m.Revision = v
+		case 3<<3 | 2:
+			r.once(&seen, 1<<2)
+			v := r.arena.name(r.bytes())
+			m.Tenant = v
+		case 4<<3 | 0:
+			r.once(&seen, 1<<3)
+			v := r.uint32()
+			m.Note = v
+		case 5<<3 | 0:
+			r.once(&seen, 1<<4)
+			v := r.uint64()
+			m.Sequence = v
+		default:
+			r.decline()
+		}
+	}
+}
+
+func (r *wireReader) extendRequest(m *headroomv1.ExtendRequest) {
+	var seen fieldSet
+	for r.more() {
+		switch r.key() {
+		case 1<<3 | 2:
+			r.once(&seen, 1<<0)
+			v := r.arena.passing(r.bytes())
+			m.Id = v
+		case 2<<3 | 2:
+			r.once(&seen, 1<<1)
+			v := r.arena.newDuration()
+			outer := r.enter()
+			r.duration(v)
+			r.leave(outer)
+			one := r.arena.newExtendRequest_Ttl()
+			one.Ttl, m.Until = v, one
+		case 3<<3 | 2:
+			r.once(&seen, 1<<1)
+			v := r.arena.newTimestamp()
+			outer := r.enter()
+			r.timestamp(v)
+			r.leave(outer)
+			one := r.arena.newExtendRequest_ExpiresAt()
+			one.ExpiresAt, m.Until = v, one
+		case 4<<3 | 0:
+			r.once(&seen, 1<<3)
+			v := r.uint64()
+			m.Revision = v
+		case 5<<3 | 2:
+			r.once(&seen, 1<<4)
+			v := r.arena.name(r.bytes())
+			m.Tenant = v
+		default:
+			r.decline()
+		}
+	}
+}
+
+func (r *wireReader) modifyRequest(m *headroomv1.ModifyRequest) {
+	var seen fieldSet
+	for r.more() {
+		switch r.key() {
+		case 1<<3 | 2:
+			r.once(&seen, 1<<0)
+			v := r.arena.passing(r.bytes())
+			m.Id = v
+		case 2<<3 | 2:
+			r.once(&seen, 1<<1)
+			v := r.arena.name(r.bytes())
+			m.Path = v
+		case 3<<3 | 2:
+			v := r.arena.name(r.bytes())
+			m.Links = r.arena.extendString(m.Links, v)
+		case 4<<3 | 0:
+			r.once(&seen, 1<<3)
+			v := r.uint32()
+			m.Kbps = r.arena.newUint32()
+			*m.Kbps = v
+		case 5<<3 | 2:
+			r.once(&seen, 1<<4)
+			v := r.arena.name(r.bytes())
+			m.Group = r.arena.newString()
+			*m.Group = v
+		case 6<<3 | 2:
+			v := r.arena.newOption()
+			outer := r.enter()
+			r.option(v)
+			r.leave(outer)
+			m.Options = r.arena.extendOption(m.Options, v)
+		case 7<<3 | 2:
+			r.once(&seen, 1<<6)
+			v := r.arena.newDuration()
+			outer := r.enter()
+			r.duration(v)
+			r.leave(outer)
+			m.Wait = v
+		case 8<<3 | 0:
+			r.once(&seen, 1<<7)
+			v := r.uint64()
+			m.Revision = v
+		case 9<<3 | 2:
+			r.once(&seen, 1<<8)
+			v := r.arena.name(r.bytes())
+			m.LinksKey = v
+		case 10<<3 | 2:
+			v := r.arena.name(r.bytes())
+			m.PathLinks = r.arena.extendString(m.PathLinks, v)
+		case 11<<3 | 0:
+			r.once(&seen, 1<<10)
+			v := r.uint64()
+			m.Incarnation = r.arena.newUint64()
+			*m.Incarnation = v
+		case 12<<3 | 2:
+			r.once(&seen, 1<<11)
+			v := r.arena.name(r.bytes())
+			m.Tenant = v
+		default:
+			r.decline()
+		}
+	}
+}
+
+func (r *wireReader) hintRequest(m *headroomv1.HintRequest) {
+	var seen fieldSet
+	for r.more() {
+		switch r.key() {
+		case 1<<3 | 2:
+			r.once(&seen, 1<<0)
+			v := r.arena.passing(r.bytes())
+			m.Id = v
+		case 2<<3 | 2:
+			r.once(&seen, 1<<1)
+			v := r.arena.name(r.bytes())
+			m.Path = v
+		case 3<<3 | 2:
+			v := r.arena.name(r.bytes())
+			m.Links = r.arena.extendString(m.Links, v)
+		case 4<<3 | 0:
+			r.once(&seen, 1<<3)
+			v := r.uint32()
+			m.Kbps = v
+		case 6<<3 | 2:
+			r.once(&seen, 1<<4)
+			v := r.arena.name(r.bytes())
+			m.Class = v
+		case 7<<3 | 2:
+			r.once(&seen, 1<<5)
+			v := r.arena.name(r.bytes())
+			m.Group = v
+		case 9<<3 | 2:
+			r.once(&seen, 1<<6)
+			v := r.arena.passing(r.bytes())
+			m.Owner = v
+		case 14<<3 | 2:
+			r.once(&seen, 1<<7)
+			v := r.arena.name(r.bytes())
+			m.Tenant = v
+		default:
+			r.decline()
+		}
+	}
+}
+
+func (r *wireReader) getRequest(m *headroomv1.GetRequest) {
+	var seen fieldSet
+	for r.more() {
+		switch r.key() {
+		case 1<<3 | 2:
+			r.once(&seen, 1<<0)
+			v := r.arena.passing(r.bytes())
+			m.Id = v
+		case 2<<3 | 2:
+			r.once(&seen, 1<<1)
+			v := r.arena.name(r.bytes())
+			m.Tenant = v
+		default:
+			r.decline()
+		}
+	}
+}
+
+func (r *wireReader) listRequest(m *headroomv1.ListRequest) {
+	var seen fieldSet
+	for r.more() {
+		switch r.key() {
+		case 1<<3 | 0:
+			r.once(&seen, 1<<0)
+			v := r.uint32()
+			m.PageSize = v
+		case 2<<3 | 2:
+			r.once(&seen, 1<<1)
+			v := r.arena.name(r.bytes())
+			m.PageToken = v
+		case 3<<3 | 2:
+			r.once(&seen, 1<<2)
+			v := r.arena.passing(r.bytes())
+			m.Owner = v
+		case 4<<3 | 2:
+			r.once(&seen, 1<<3)
+			v := r.arena.name(r.bytes())
+			m.After = v
+		case 5<<3 | 2:
+			r.once(&seen, 1<<4)
+			v := r.arena.name(r.bytes())
+			m.Tenant = r.arena.newString()
+			*m.Tenant = v
+		case 6<<3 | 0:
+			r.once(&seen, 1<<5)
+			v := r.bool()
+			m.Stranded = v
+		default:
+			r.decline()
+		}
+	}
+}
+
+func (r *wireReader) batchRequest(m *headroomv1.BatchRequest) {
+	var seen fieldSet
+	for r.more() {
+		switch r.key() {
+		case 1<<3 | 2:
+			v := r.arena.newOperation()
+			outer := r.enter()
+			r.operation(v)
+			r.leave(outer)
+			m.Operations = r.arena.extendOperation(m.Operations, v)
+		case 2<<3 | 0:
+			r.once(&seen, 1<<1)
+			v := r.uint32()
+			m.Tag = r.arena.newUint32()
+			*m.Tag = v
+		case 3<<3 | 0:
+			r.once(&seen, 1<<2)
+			v := r.bool()
+			m.Atomic = v
+		default:
+			r.decline()
+		}
+	}
+}
+
+func (r *wireReader) operation(m *headroomv1.Operation) {
+	var seen fieldSet
+	for r.more() {
+		switch r.key() {
+		case 1<<3 | 2:
+			r.once(&seen, 1<<0)
+			v := r.arena.newReserveRequest()
+			outer := r.enter()
+			r.reserveRequest(v)
+			r.leave(outer)
+			one := r.arena.newOperation_Reserve()
+			one.Reserve, m.Call = v, one
+		case 2<<3 | 2:
+			r.once(&seen, 1<<0)
+			v := r.arena.newReleaseRequest()
+			outer := r.enter()
+			r.releaseRequest(v)
+			r.leave(outer)
+			one := r.arena.newOperation_Release()
+			one.Release, m.Call = v, one
+		case 3<<3 | 2:
+			r.once(&seen, 1<<0)
+			v := r.arena.newExtendRequest()
+			outer := r.enter()
+			r.extendRequest(v)
+			r.leave(outer)
+			one := r.arena.newOperation_Extend()
+			one.Extend, m.Call = v, one
+		case 4<<3 | 2:
+			r.once(&seen, 1<<0)
+			v := r.arena.newModifyRequest()
+			outer := r.enter()
+			r.modifyRequest(v)
+			r.leave(outer)
+			one := r.arena.newOperation_Modify()
+			one.Modify, m.Call = v, one
+		case 5<<3 | 2:
+			r.once(&seen, 1<<0)
+			v := r.arena.newGetRequest()
+			outer := r.enter()
+			r.getRequest(v)
+			r.leave(outer)
+			one := r.arena.newOperation_Get()
+			one.Get, m.Call = v, one
+		case 6<<3 | 2:
+			r.once(&seen, 1<<0)
+			v := r.arena.newEnsureRequest()
+			outer := r.enter()
+			r.ensureRequest(v)
+			r.leave(outer)
+			one := r.arena.newOperation_Ensure()
+			one.Ensure, m.Call = v, one
+		case 7<<3 | 2:
+			r.once(&seen, 1<<0)
+			v := r.arena.newHintRequest()
+			outer := r.enter()
+			r.hintRequest(v)
+			r.leave(outer)
+			one := r.arena.newOperation_Hint()
+			one.Hint, m.Call = v, one
+		default:
+			r.decline()
+		}
+	}
+}
+
+func (r *wireReader) listEventsRequest(m *headroomv1.ListEventsRequest) {
+	var seen fieldSet
+	for r.more() {
+		switch r.key() {
+		case 1<<3 | 2:
+			r.once(&seen, 1<<0)
+			v := r.arena.name(r.bytes())
+			m.After = v
+		case 2<<3 | 0:
+			r.once(&seen, 1<<1)
+			v := r.uint32()
+			m.PageSize = v
+		case 3<<3 | 2:
+			r.once(&seen, 1<<2)
+			v := r.arena.name(r.bytes())
+			m.Tenant = r.arena.newString()
+			*m.Tenant = v
+		case 4<<3 | 0:
+			r.once(&seen, 1<<3)
+			v := r.bool()
+			m.PastGaps = v
+		default:
+			r.decline()
+		}
+	}
+}
+
+func (r *wireReader) listRejectionsRequest(m *headroomv1.ListRejectionsRequest) {
+	var seen fieldSet
+	for r.more() {
+		switch r.key() {
+		case 1<<3 | 2:
+			r.once(&seen, 1<<0)
+			v := r.arena.passing(r.bytes())
+			m.Owner = v
+		case 2<<3 | 2:
+			r.once(&seen, 1<<1)
+			v := r.arena.name(r.bytes())
+			m.Tenant = r.arena.newString()
+			*m.Tenant = v
+		default:
+			r.decline()
+		}
+	}
+}
+
+type slabs struct {
+	extendOperationIn            slab[*headroomv1.Operation]
+	extendOptionIn               slab[*headroomv1.Option]
+	extendStringIn               slab[string]
+	newDurationIn                slab[durationpb.Duration]
+	newEnsureRequestIn           slab[headroomv1.EnsureRequest]
+	newExtendRequestIn           slab[headroomv1.ExtendRequest]
+	newExtendRequest_ExpiresAtIn slab[headroomv1.ExtendRequest_ExpiresAt]
+	newExtendRequest_TtlIn       slab[headroomv1.ExtendRequest_Ttl]
+	newGetRequestIn              slab[headroomv1.GetRequest]
+	newHintRequestIn             slab[headroomv1.HintRequest]
+	newModifyRequestIn           slab[headroomv1.ModifyRequest]
+	newOperationIn               slab[headroomv1.Operation]
+	newOperation_EnsureIn        slab[headroomv1.Operation_Ensure]
+	newOperation_ExtendIn        slab[headroomv1.Operation_Extend]
+	newOperation_GetIn           slab[headroomv1.Operation_Get]
+	newOperation_HintIn          slab[headroomv1.Operation_Hint]
+	newOperation_ModifyIn        slab[headroomv1.Operation_Modify]
+	newOperation_ReleaseIn       slab[headroomv1.Operation_Release]
+	newOperation_ReserveIn       slab[headroomv1.Operation_Reserve]
+	newOptionIn                  slab[headroomv1.Option]
+	newReleaseRequestIn          slab[headroomv1.ReleaseRequest]
+	newReserveRequestIn          slab[headroomv1.ReserveRequest]
+	newStringIn                  slab[string]
+	newTimestampIn               slab[timestamppb.Timestamp]
+	newUint32In                  slab[uint32]
+	newUint64In                  slab[uint64]
+}
+
+func (s *slabs) clear() {
+	s.extendOperationIn.clear()
+	s.extendOptionIn.clear()
+	s.extendStringIn.clear()
+	s.newDurationIn.clear()
+	s.newEnsureRequestIn.clear()
+	s.newExtendRequestIn.clear()
+	s.newExtendRequest_ExpiresAtIn.clear()
+	s.newExtendRequest_TtlIn.clear()
+	s.newGetRequestIn.clear()
+	s.newHintRequestIn.clear()
+	s.newModifyRequestIn.clear()
+	s.newOperationIn.clear()
+	s.newOperation_EnsureIn.clear()
+	s.newOperation_ExtendIn.clear()
+	s.newOperation_GetIn.clear()
+	s.newOperation_HintIn.clear()
+	s.newOperation_ModifyIn.clear()
+	s.newOperation_ReleaseIn.clear()
+	s.newOperation_ReserveIn.clear()
+	s.newOptionIn.clear()
+	s.newReleaseRequestIn.clear()
+	s.newReserveRequestIn.clear()
+	s.newStringIn.clear()
+	s.newTimestampIn.clear()
+	s.newUint32In.clear()
+	s.newUint64In.clear()
+}
+
+func (a *Arena) extendOperation(list []*headroomv1.Operation, v *headroomv1.Operation) []*headroomv1.Operation {
+	if a == nil {
+		return append(list, v)
+	}
+	a.items++
+	return a.extendOperationIn.extend(list, v)
+}
+
+func (a *Arena) extendOption(list []*headroomv1.Option, v *headroomv1.Option) []*headroomv1.Option {
+	if a == nil {
+		return append(list, v)
+	}
+	a.items++
+	return a.extendOptionIn.extend(list, v)
+}
+
+func (a *Arena) extendString(list []string, v string) []string {
+	if a == nil {
+		return append(list, v)
+	}
+	a.items++
+	return a.extendStringIn.extend(list, v)
+}
+
+func (a *Arena) newDuration() *durationpb.Duration {
+	if a == nil {
+		return new(durationpb.Duration)
+	}
+	a.items++
+	return a.newDurationIn.take()
+}
+
+func (a *Arena) newEnsureRequest() *headroomv1.EnsureRequest {
+	if a == nil {
+		return new(headroomv1.EnsureRequest)
+	}
+	a.items++
+	return a.newEnsureRequestIn.take()
+}
+
+func (a *Arena) newExtendRequest() *headroomv1.ExtendRequest {
+	if a == nil {
+		return new(headroomv1.ExtendRequest)
+	}
+	a.items++
+	return a.newExtendRequestIn.take()
+}
+
+func (a *Arena) newExtendRequest_ExpiresAt() *headroomv1.ExtendRequest_ExpiresAt {
+	if a == nil {
+		return new(headroomv1.ExtendRequest_ExpiresAt)
+	}
+	a.items++
+	return a.newExtendRequest_ExpiresAtIn.take()
+}
+
+func (a *Arena) newExtendRequest_Ttl() *headroomv1.ExtendRequest_Ttl {
+	if a == nil {
+		return new(headroomv1.ExtendRequest_Ttl)
+	}
+	a.items++
+	return a.newExtendRequest_TtlIn.take()
+}
+
+func (a *Arena) newGetRequest() *headroomv1.GetRequest {
+	if a == nil {
+		return new(headroomv1.GetRequest)
+	}
+	a.items++
+	return a.newGetRequestIn.take()
+}
+
+func (a *Arena) newHintRequest() *headroomv1.HintRequest {
+	if a == nil {
+		return new(headroomv1.HintRequest)
+	}
+	a.items++
+	return a.newHintRequestIn.take()
+}
+
+func (a *Arena) newModifyRequest() *headroomv1.ModifyRequest {
+	if a == nil {
+		return new(headroomv1.ModifyRequest)
+	}
+	a.items++
+	return a.newModifyRequestIn.take()
+}
+
+func (a *Arena) newOperation() *headroomv1.Operation {
+	if a == nil {
+		return new(headroomv1.Operation)
+	}
+	a.items++
+	return a.newOperationIn.take()
+}
+
+func (a *Arena) newOperation_Ensure() *headroomv1.Operation_Ensure {
+	if a == nil {
+		return new(headroomv1.Operation_Ensure)
+	}
+	a.items++
+	return a.newOperation_EnsureIn.take()
+}
+
+func (a *Arena) newOperation_Extend() *headroomv1.Operation_Extend {
+	if a == nil {
+		return new(headroomv1.Operation_Extend)
+	}
+	a.items++
+	return a.newOperation_ExtendIn.take()
+}
+
+func (a *Arena) newOperation_Get() *headroomv1.Operation_Get {
+	if a == nil {
+		return new(headroomv1.Operation_Get)
+	}
+	a.items++
+	return a.newOperation_GetIn.take()
+}
+
+func (a *Arena) newOperation_Hint() *headroomv1.Operation_Hint {
+	if a == nil {
+		return new(headroomv1.Operation_Hint)
+	}
+	a.items++
+	return a.newOperation_HintIn.take()
+}
+
+func (a *Arena) newOperation_Modify() *headroomv1.Operation_Modify {
+	if a == nil {
+		return new(headroomv1.Operation_Modify)
+	}
+	a.items++
+	return a.newOperation_ModifyIn.take()
+}
+
+func (a *Arena) newOperation_Release() *headroomv1.Operation_Release {
+	if a == nil {
+		return new(headroomv1.Operation_Release)
+	}
+	a.items++
+	return a.newOperation_ReleaseIn.take()
+}
+
+func (a *Arena) newOperation_Reserve() *headroomv1.Operation_Reserve {
+	if a == nil {
+		return new(headroomv1.Operation_Reserve)
+	}
+	a.items++
+	return a.newOperation_ReserveIn.take()
+}
+
+func (a *Arena) newOption() *headroomv1.Option {
+	if a == nil {
+		return new(headroomv1.Option)
+	}
+	a.items++
+	return a.newOptionIn.take()
+}
+
+func (a *Arena) newReleaseRequest() *headroomv1.ReleaseRequest {
+	if a == nil {
+		return new(headroomv1.ReleaseRequest)
+	}
+	a.items++
+	return a.newReleaseRequestIn.take()
+}
+
+func (a *Arena) newReserveRequest() *headroomv1.ReserveRequest {
+	if a == nil {
+		return new(headroomv1.ReserveRequest)
+	}
+	a.items++
+	return a.newReserveRequestIn.take()
+}
+
+func (a *Arena) newString() *string {
+	if a == nil {
+		return new(string)
+	}
+	a.items++
+	return a.newStringIn.take()
+}
+
+func (a *Arena) newTimestamp() *timestamppb.Timestamp {
+	if a == nil {
+		return new(timestamppb.Timestamp)
+	}
+	a.items++
+	return a.newTimestampIn.take()
+}
+
+func (a *Arena) newUint32() *uint32 {
+	if a == nil {
+		return new(uint32)
+	}
+	a.items++
+	return a.newUint32In.take()
+}
+
+func (a *Arena) newUint64() *uint64 {
+	if a == nil {
+		return new(uint64)
+	}
+	a.items++
+	return a.newUint64In.take()
 }

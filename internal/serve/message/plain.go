@@ -110,15 +110,16 @@ func (w *plainWriter) fraction(nanos int32) {
 // plainReader finds no more text once it has declined.
 type plainReader struct {
 	rest     []byte
+	arena    *Arena
 	declined bool
 }
 
 // fieldSet has a bit for each of a message's fields.
 type fieldSet uint64
 
-// readPlain may leave the message partly filled if it reports false.
-func readPlain(text []byte, m any) bool {
-	r := plainReader{rest: text}
+// readPlain takes an empty message, and may leave it partly filled if it reports false.
+func (a *Arena) readPlain(text []byte, m any) bool {
+	r := plainReader{rest: text, arena: a}
 	r.message(m)
 	r.skipSpace()
 	return !r.declined && len(r.rest) == 0
@@ -164,7 +165,7 @@ func (r *plainReader) next(closing byte) (more bool) {
 }
 
 func (r *plainReader) key() []byte {
-	key := r.quoted()
+	key := r.bytes()
 	r.expect(':')
 	return key
 }
@@ -176,7 +177,7 @@ func (r *plainReader) once(seen *fieldSet, field fieldSet) {
 	*seen |= field
 }
 
-func (r *plainReader) quoted() (text []byte) {
+func (r *plainReader) bytes() (text []byte) {
 	r.expect('"')
 	end := bytes.IndexByte(r.rest, '"')
 	if end < 0 || !isPlain(r.rest[:end]) {
@@ -186,8 +187,6 @@ func (r *plainReader) quoted() (text []byte) {
 	text, r.rest = r.rest[:end], r.rest[end+1:]
 	return text
 }
-
-func (r *plainReader) string() string { return string(r.quoted()) }
 
 func (r *plainReader) bool() bool {
 	r.skipSpace()
@@ -213,7 +212,7 @@ func (r *plainReader) digits() (text []byte) {
 		n++
 	}
 	if n == 0 {
-		return r.quoted()
+		return r.bytes()
 	}
 	text, r.rest = r.rest[:n], r.rest[n:]
 	return text
@@ -227,23 +226,23 @@ func (r *plainReader) number(digits []byte, bits int) uint64 {
 	return n
 }
 
-func (r *plainReader) duration() *durationpb.Duration {
-	text, hasUnit := bytes.CutSuffix(r.quoted(), []byte("s"))
+func (r *plainReader) duration(m *durationpb.Duration) {
+	text, hasUnit := bytes.CutSuffix(r.bytes(), []byte("s"))
 	seconds, fraction, _ := bytes.Cut(text, []byte("."))
 	nanos := []byte("1000000000") // The leading 1 lets the fraction begin with zeros.
 	if copied := copy(nanos[1:], fraction); copied < len(fraction) || !hasUnit {
 		r.decline()
 	}
-	return &durationpb.Duration{Seconds: int64(r.number(seconds, 32)), Nanos: int32(r.number(nanos, 32) % uint64(time.Second))}
+	m.Seconds, m.Nanos = int64(r.number(seconds, 32)), int32(r.number(nanos, 32)%uint64(time.Second))
 }
 
 // timestamp takes a date in UTC, as answers show it.
-func (r *plainReader) timestamp() *timestamppb.Timestamp {
+func (r *plainReader) timestamp(m *timestamppb.Timestamp) {
 	const longest = len("2006-01-02T15:04:05.999999999Z") // With more digits, the two parsers differ.
-	text := r.quoted()
+	text := r.bytes()
 	at, err := time.Parse(time.RFC3339Nano, string(text))
 	if err != nil || len(text) > longest || text[len(text)-1] != 'Z' || text[len("2006-01-02T15")] != ':' || at.Year() < 1 {
 		r.decline()
 	}
-	return timestamppb.New(at)
+	m.Seconds, m.Nanos = at.Unix(), int32(at.Nanosecond())
 }

@@ -90,8 +90,9 @@ func TestPlainAnswersAreThoseOfProtojson(t *testing.T) {
 
 // readsAlike reports whether the text is plain.
 func readsAlike(t *testing.T, text []byte, like proto.Message) bool {
-	got, want := proto.Clone(like), proto.Clone(like)
-	plain := readPlain(text, got)
+	got, want, arena := like.ProtoReflect().New().Interface(), proto.Clone(like), NewArena()
+	defer arena.Free()
+	plain := arena.readPlain(text, got)
 	if !plain {
 		return false
 	}

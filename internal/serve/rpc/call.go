@@ -5,6 +5,7 @@ import (
 	"container/list"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -23,13 +24,16 @@ type Call struct {
 	ctx  context.Context
 	id   uint32
 	method
-	grpc   bool       // Its client speaks gRPC.
-	web    bool       // Config.Handler answers it.
-	plain  *plainHead // A call has it if it has a shortcut.
-	zipped bool       // Its messages may be compressed.
-	stream *Stream    // Nil if the call is quick, or refused.
+	grpc   bool      // Its client speaks gRPC.
+	web    bool      // Config.Handler answers it.
+	plain  plainHead // A call has it if it has a shortcut.
+	zipped bool      // Its messages may be compressed.
+	stream *Stream   // Nil if the call is quick, or refused.
 
 	deadline time.Time // Its client has given up by then. It is zero if there is no timeout.
+
+	serving  bool // The connection's reader is in its Quick or Shortcut.
+	answered bool // That has made its last use of the call.
 
 	running bool // Its goroutine has not returned, even if the call has been cancelled.
 	placed  bool // It is running, and has one of the few places for streams. See Place.
@@ -61,6 +65,7 @@ type Call struct {
 func (c *Call) Context() context.Context { return c.ctx }
 
 // Reply ends the call with a protobuf message. It does not wait, and keeps no reference to it.
+// Once the Quick has returned too, the call is not to be used again.
 func (c *Call) Reply(response any) {
 	message := newBuffer()
 	err := encode(message, response)
@@ -73,6 +78,18 @@ func (c *Call) Reply(response any) {
 		c.queue(message)
 	}
 	c.finish(err)
+	c.answered = true
+	c.recycleIfSpent()
+}
+
+var idleCalls = sync.Pool{New: func() any { return new(Call) }}
+
+// recycleIfSpent must be the last use of a call.
+func (c *Call) recycleIfSpent() {
+	if c.answered && !c.serving && c.gone {
+		*c = Call{}
+		idleCalls.Put(c)
+	}
 }
 
 // Fail ends the call with a status error. It does not wait.

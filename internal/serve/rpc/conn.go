@@ -243,6 +243,7 @@ func (c *conn) settings(f *http2.SettingsFrame) error {
 			c.peerCallWindow = int64(s.Val)
 		case http2.SettingHeaderTableSize:
 			c.headers.SetMaxDynamicTableSizeLimit(min(s.Val, tableBytes))
+			c.indexed = indexedFields{}
 		}
 		return s.Valid()
 	})

@@ -39,6 +39,7 @@ type output struct {
 	out     *http2.Framer
 	headers *hpack.Encoder
 	block   bytes.Buffer // where headers writes
+	indexed indexedFields
 
 	outgoing int // So many bytes are unsent or being written,
 	counted  int // and this is their part of the holding.
@@ -102,7 +103,7 @@ func (o *output) close() {
 func (o *output) writeHeaders(id uint32, last bool, fields ...string) {
 	o.block.Reset()
 	for i := 0; i < len(fields); i += 2 {
-		_ = o.headers.WriteField(hpack.HeaderField{Name: fields[i], Value: fields[i+1]})
+		o.writeField(fields[i], fields[i+1])
 	}
 	fragment := o.block.Next(frameBytes)
 	_ = o.out.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: fragment, EndHeaders: o.block.Len() == 0, EndStream: last})
@@ -110,6 +111,34 @@ func (o *output) writeHeaders(id uint32, last bool, fields ...string) {
 		fragment = o.block.Next(frameBytes)
 		_ = o.out.WriteContinuation(id, o.block.Len() == 0, fragment)
 	}
+}
+
+// indexedFields has the last few fields that the encoder wrote as one byte, which is their place in its table. They are
+// those of every answer, and its search for them would be a twentieth of a call's cost. It must be emptied whenever the table may change.
+type indexedFields struct {
+	fields [4]struct {
+		name, value string
+		code        byte
+	}
+	next int
+}
+
+func (o *output) writeField(name, value string) {
+	known := &o.indexed
+	for i := range known.fields {
+		if f := &known.fields[i]; f.code != 0 && f.name == name && f.value == value {
+			o.block.WriteByte(f.code)
+			return
+		}
+	}
+	before := o.block.Len()
+	_ = o.headers.WriteField(hpack.HeaderField{Name: name, Value: value})
+	if o.block.Len() != before+1 { // Every other form of a field is longer: see RFC 7541, section 6.
+		*known = indexedFields{}
+		return
+	}
+	f := &known.fields[known.next]
+	f.name, f.value, f.code, known.next = name, value, o.block.Bytes()[before], (known.next+1)%len(known.fields)
 }
 
 // awaitRoom reports false once the connection is closed.

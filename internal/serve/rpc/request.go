@@ -70,10 +70,12 @@ func (c *conn) open(h *head) error {
 	}
 	grpc := isGRPC(h.contentType)
 	web := c.server.config.Guard == nil || !grpc
-	call := &Call{conn: c, ctx: c.ctx, id: h.id, grpc: grpc, web: web, zipped: h.encoding == gzip.Name, requested: h.last, expected: h.length}
+	call := idleCalls.Get().(*Call)
+	call.conn, call.ctx, call.id, call.grpc, call.web = c, c.ctx, h.id, grpc, web
+	call.zipped, call.requested, call.expected = h.encoding == gzip.Name, h.last, h.length
 	refusal := cmp.Or(c.route(h, call), call.startClock(h.timeout))
 	if call.shortcut != nil {
-		call.plain = &plainHead{h.path, h.header("Host"), h.contentType, h.authorization, h.length}
+		call.plain = plainHead{path: h.path, host: h.header("Host"), contentType: h.contentType, authorization: h.authorization, length: h.length}
 	}
 	if call.quick == nil {
 		call.headBytes = int(h.size)
@@ -148,10 +150,13 @@ func (c *conn) deliver(id uint32, p part) error {
 	}
 	request, err := call.receive(p)
 	call.recount()
+	call.serving = request != nil
 	c.mu.Unlock()
 	if request == nil {
 		return err
-	} else if call.shortcut != nil {
+	}
+	defer c.served(call)
+	if call.shortcut != nil {
 		return c.tryShortcut(call, request, p.last)
 	}
 	if request, err = call.unpack(request); err != nil {
@@ -160,6 +165,13 @@ func (c *conn) deliver(id uint32, p part) error {
 		call.quick(call, request)
 	}
 	return nil
+}
+
+func (c *conn) served(call *Call) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	call.serving = false
+	call.recycleIfSpent()
 }
 
 // check holds a part to HTTP/2's rules, and notes that it has come.

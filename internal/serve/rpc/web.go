@@ -59,13 +59,15 @@ const maxShortcutBytes = 2 << 10
 type plainHead struct {
 	path, host, contentType, authorization string
 	length                                 int64
+
+	ok [4]string // It is room for the headers of RespondOK.
 }
 
 func (c *conn) tryShortcut(call *Call, body []byte, whole bool) error {
 	if whole && len(body) <= maxShortcutBytes && call.shortcut(call, body) {
 		return nil
 	}
-	p := call.plain
+	p := &call.plain
 	handler, err := c.server.webHandler(&head{verb: http.MethodPost, path: p.path, authority: p.host, length: p.length, fields: []hpack.HeaderField{
 		{Name: "content-type", Value: p.contentType}, {Name: "authorization", Value: p.authorization},
 	}})
@@ -85,8 +87,14 @@ func (c *Call) Respond(write func(http.ResponseWriter)) {
 }
 
 // RespondOK is Respond for a success, in the request's content type and with no other header. It keeps no reference to the body.
+// Once the Shortcut has returned too, the call is not to be used again.
 func (c *Call) RespondOK(body []byte) {
-	c.RespondWith([]string{":status", "200", "content-type", c.plain.contentType}, body, nil)
+	c.plain.ok = [...]string{":status", "200", "content-type", c.plain.contentType}
+	c.RespondWith(c.plain.ok[:], body, nil)
+	c.conn.locked(func() {
+		c.answered = true
+		c.recycleIfSpent()
+	})
 }
 
 // RespondWith is Respond for headers and trailers that are fit for HTTP/2 as they are, as names and values in turn. It keeps those, but not the body.

@@ -69,7 +69,7 @@ func begun(serve rpc.Quick) rpc.Quick {
 }
 
 // serveOperation serves a method whose messages are small enough for a shortcut.
-func serveOperation[Q, A any](a *admission, s *rpc.Server, r routes, name string, convert converter[Q], respond func(*call.Answer) *A) {
+func serveOperation[Q, A any](a *admission, s *rpc.Server, r routes, name string, convert converter[Q], respond responder[A]) {
 	serve := quick(a, convert, respond)
 	if name == v1.AdmissionService_Modify_FullMethodName {
 		serve = begun(serve)

@@ -122,17 +122,29 @@ func (s *shown) show(r *call.Reservation, p *plan.Plan) *shown {
 	return s
 }
 
-func (s *shown) showLeft(d time.Duration) *durationpb.Duration {
-	s.left.Seconds, s.left.Nanos = int64(d/time.Second), int32(d%time.Second)
-	return &s.left
+func showDuration(in *durationpb.Duration, d time.Duration) *durationpb.Duration {
+	in.Seconds, in.Nanos = int64(d/time.Second), int32(d%time.Second)
+	return in
 }
 
 func reservation(r *call.Reservation, p *plan.Plan) *v1.Reservation {
 	return &new(shown).show(r, p).reservation
 }
 
-func rejection(a *call.Answer) *v1.Rejection {
-	r := &v1.Rejection{Reason: reasons[a.Reason], Link: a.Link, Class: a.Class}
+// shownRejection holds the messages that show a rejection, so that they take one allocation.
+type shownRejection struct {
+	result    v1.Result
+	rejected  v1.Result_Rejected
+	rejection v1.Rejection
+	retry     durationpb.Duration
+}
+
+func rejection(a *call.Answer) *v1.Rejection { return new(shownRejection).show(a) }
+
+// show sets every field, so s may have shown another rejection before.
+func (s *shownRejection) show(a *call.Answer) *v1.Rejection {
+	s.rejection = v1.Rejection{Reason: reasons[a.Reason], Link: a.Link, Class: a.Class}
+	r := &s.rejection
 	if a.EarlierMayBeLive() {
 		r.EarlierMayBeLive = new(true)
 	}
@@ -146,30 +158,57 @@ func rejection(a *call.Answer) *v1.Rejection {
 		r.EdgeTime = timestamppb.New(a.EdgeTime.Std())
 	}
 	if neverFits := (a.Reason == call.LinkFull || a.Reason == call.OverLimit) && a.RetryAfter == 0; !neverFits {
-		r.RetryAfter = durationpb.New(a.RetryAfter)
+		r.RetryAfter = showDuration(&s.retry, a.RetryAfter)
 	}
 	return r
 }
 
-func reserveResponse(a *call.Answer) *v1.ReserveResponse {
-	if a.Outcome == call.Rejected {
-		return &v1.ReserveResponse{Result: &v1.ReserveResponse_Rejected{Rejected: rejection(a)}}
-	}
-	return &v1.ReserveResponse{Result: &v1.ReserveResponse_Admitted{Admitted: reservation(&a.Reservation, a.Plan)}, ExpiresIn: durationpb.New(a.Left)}
+// reply holds the messages of one response to a single call. It may have held another before.
+type reply struct {
+	shown
+	refused shownRejection
+	json    []byte
+
+	reserve         v1.ReserveResponse
+	reserveAdmitted v1.ReserveResponse_Admitted
+	reserveRejected v1.ReserveResponse_Rejected
+	extend          v1.ExtendResponse
+	extendAdmitted  v1.ExtendResponse_Admitted
+	ensure          v1.EnsureResponse
+	ensureAdmitted  v1.EnsureResponse_Admitted
 }
 
-func extendResponse(a *call.Answer) *v1.ExtendResponse {
-	if a.Outcome == call.Rejected {
-		return &v1.ExtendResponse{Result: &v1.ExtendResponse_Rejected{Rejected: rejection(a)}}
-	}
-	return &v1.ExtendResponse{Result: &v1.ExtendResponse_Admitted{Admitted: reservation(&a.Reservation, a.Plan)}}
+// responder shows an answer that is not an error.
+type responder[A any] = func(*reply, *call.Answer) *A
+
+func (r *reply) reservationOf(a *call.Answer) *v1.Reservation {
+	return &r.show(&a.Reservation, a.Plan).reservation
 }
 
-func modifyResponse(a *call.Answer) *v1.ModifyResponse {
+func reserveResponse(r *reply, a *call.Answer) *v1.ReserveResponse {
 	if a.Outcome == call.Rejected {
-		return &v1.ModifyResponse{Result: &v1.ModifyResponse_Rejected{Rejected: rejection(a)}}
+		r.reserveRejected.Rejected = r.refused.show(a)
+		r.reserve = v1.ReserveResponse{Result: &r.reserveRejected}
+	} else {
+		r.reserveAdmitted.Admitted = r.reservationOf(a)
+		r.reserve = v1.ReserveResponse{Result: &r.reserveAdmitted, ExpiresIn: showDuration(&r.left, a.Left)}
 	}
-	return &v1.ModifyResponse{Result: &v1.ModifyResponse_Admitted{Admitted: reservation(&a.Reservation, a.Plan)}, Outdated: outdated(a)}
+	return &r.reserve
+}
+
+func extendResponse(r *reply, a *call.Answer) *v1.ExtendResponse {
+	if a.Outcome == call.Rejected {
+		return &v1.ExtendResponse{Result: &v1.ExtendResponse_Rejected{Rejected: r.refused.show(a)}}
+	}
+	r.extendAdmitted.Admitted, r.extend.Result = r.reservationOf(a), &r.extendAdmitted
+	return &r.extend
+}
+
+func modifyResponse(r *reply, a *call.Answer) *v1.ModifyResponse {
+	if a.Outcome == call.Rejected {
+		return &v1.ModifyResponse{Result: &v1.ModifyResponse_Rejected{Rejected: r.refused.show(a)}}
+	}
+	return &v1.ModifyResponse{Result: &v1.ModifyResponse_Admitted{Admitted: r.reservationOf(a)}, Outdated: outdated(a)}
 }
 
 // outdated is nil for false, so a caller who names no revision sees no new field in JSON.
@@ -180,10 +219,10 @@ func outdated(a *call.Answer) *bool {
 	return nil
 }
 
-func releaseResponse(*call.Answer) *v1.ReleaseResponse { return released.GetReleased() }
+func releaseResponse(*reply, *call.Answer) *v1.ReleaseResponse { return released.GetReleased() }
 
-func getResponse(a *call.Answer) *v1.GetResponse {
-	return &v1.GetResponse{Reservation: reservation(&a.Reservation, a.Plan)}
+func getResponse(r *reply, a *call.Answer) *v1.GetResponse {
+	return &v1.GetResponse{Reservation: r.reservationOf(a)}
 }
 
 func listResponse(a *call.Answer, oneTenant *bool) *v1.ListResponse {
@@ -226,7 +265,7 @@ func (b *batch) result(op call.Op, a *call.Answer) *v1.Result {
 	}
 	s := b.takeShown().show(&a.Reservation, a.Plan)
 	if s.result.Outdated = outdated(a); op == call.Ensure {
-		s.result.ExpiresIn = s.showLeft(a.Left)
+		s.result.ExpiresIn = showDuration(&s.left, a.Left)
 	}
 	return &s.result
 }

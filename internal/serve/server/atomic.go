@@ -14,7 +14,7 @@ func (g *batchGroup) addAtomic(b *batch, operations []*v1.Operation, room room) 
 	var aborted *call.Answer
 	for i, operation := range operations {
 		r := &whole.Parts[i]
-		refused := g.request(r, operation, room)
+		refused := g.request(b, r, operation, room)
 		if r.Wait > 0 { // A part's own wait makes the whole batch wait.
 			whole.Selective = r.Selective && (whole.Selective || whole.Wait == 0)
 		}
@@ -24,10 +24,9 @@ func (g *batchGroup) addAtomic(b *batch, operations []*v1.Operation, room room) 
 		}
 	}
 	if aborted == nil {
-		*g.requests, g.slots = append(*g.requests, whole), append(g.slots, slot{b, 0, call.Atomic})
+		g.requests, g.slots = append(g.requests, whole), append(g.slots, slot{b, 0, call.Atomic})
 		return
 	}
-	b.refusedAny = true
 	for i, op := range b.parts {
 		if b.response.Results[i] == nil {
 			b.take(i, op, aborted)

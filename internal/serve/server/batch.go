@@ -27,9 +27,10 @@ type batch struct {
 	shown      *shownBlock // These hold the reservations that the response shows.
 	parts      []call.Op   // Only an atomic batch has them.
 	unanswered int
-	refusedAny bool         // Some operations did not go to the node.
-	done       func(*batch) // It is called once the response is whole, and must not block.
-	place      streamPlace  // Only a stream uses it.
+	tag        uint32
+	waiting    map[string]bool // While it is being added, an earlier operation on each of these ids may wait.
+	done       func(*batch)    // It is called once the response is whole, and must not block.
+	place      streamPlace     // Only a stream uses it.
 }
 
 func (c *caller) checkBatch(m *v1.BatchRequest) error {
@@ -44,22 +45,29 @@ func (c *caller) checkBatch(m *v1.BatchRequest) error {
 
 func (a *admission) quickBatch(c *rpc.Call, request []byte) {
 	c.FinishGathering() // The calls before it must not wait for its turns and its rest.
-	m, err := decodeBatch(request)
+	arena := message.NewArena()
+	m, err := decodeBatch(arena, request)
 	if err = cmp.Or(err, callerOf(c.Context()).checkBatch(m)); err != nil {
 		c.Fail(err)
 		return
 	}
 	g := a.newBatchGroup(c.Context())
-	g.addOwned(m, func(b *batch) {
+	g.add(m, func(b *batch) {
 		if missedLeader(&b.response) {
 			c.Fail(api.ErrNotLeader)
 		} else {
 			c.Reply(&b.response)
 		}
-		b.recycle()
+		b.release()
 	})
-	g.submit()
-	g.rest(c.Context())
+	cost := g.submit()
+	arena.Free()
+	a.rest(c.Context(), cost)
+}
+
+func decodeBatch(arena *message.Arena, text []byte) (*v1.BatchRequest, error) {
+	m := arena.NewBatch()
+	return m, decode(arena, text, m)
 }
 
 func (a *admission) connectBatch(ctx context.Context, text *rpc.Encoded) (*rpc.Encoded, error) {
@@ -106,8 +114,7 @@ func (a *admission) blockingBatch(ctx context.Context, m *v1.BatchRequest) (*v1.
 	}
 	g, answered := a.newBatchGroup(ctx), make(chan struct{})
 	b := g.add(m, func(*batch) { close(answered) })
-	g.submit()
-	g.rest(ctx)
+	a.rest(ctx, g.submit())
 	if err := wait(ctx, answered); err != nil {
 		return nil, err
 	}
@@ -125,10 +132,9 @@ type batchGroup struct {
 	stream   *pipeline     // If it is set, it has made room for the batches already.
 	late     bool          // They have waited at the edge for longer than longestHold.
 	cost     time.Duration // They take this much of the ration for long batches.
-	requests *[]call.Request
-	owned    []*v1.BatchRequest // These go to the pool after Submit.
-	slots    []slot             // Each request has one.
-	refused  []*batch           // These have nothing for the node.
+	requests []call.Request
+	slots    []slot   // Each request has one.
+	batches  []*batch // These are all that were added.
 }
 
 // slot is where a request's result goes.
@@ -139,15 +145,20 @@ type slot struct {
 }
 
 func (a *admission) newBatchGroup(ctx context.Context) *batchGroup {
-	return &batchGroup{service: a, caller: callerOf(ctx), conn: intake.FromContext(ctx), requests: requestLists.Get().(*[]call.Request)}
+	g := groups.get()
+	g.service, g.caller, g.conn = a, callerOf(ctx), intake.FromContext(ctx)
+	return g
 }
 
-// add takes a batch that checkBatch has passed. Its done is not called before submit.
+// add takes a batch that checkBatch has passed. Its done is not called before submit, until which the message must last.
 func (g *batchGroup) add(m *v1.BatchRequest, done func(*batch)) *batch {
 	n := len(m.Operations)
-	b := batches.Get().(*batch)
-	b.pendingCall, b.done = pendingCall{service: g.service, party: g.caller.party, conn: g.conn}, done
-	b.response.Results, b.response.Tag = slices.Grow(b.response.Results, n)[:n], m.Tag
+	b := batchesOf(n).get()
+	b.service, b.party, b.conn, b.done = g.service, g.caller.party, g.conn, done
+	b.response.Results, g.batches = slices.Grow(b.response.Results, n)[:n], append(g.batches, b)
+	if m.Tag != nil {
+		b.tag, b.response.Tag = *m.Tag, &b.tag
+	}
 	g.cost += bulkCost(m)
 	first, room := len(g.slots), roomForAll
 	if g.stream == nil {
@@ -159,29 +170,27 @@ func (g *batchGroup) add(m *v1.BatchRequest, done func(*batch)) *batch {
 		g.addEach(b, m.Operations, room)
 	}
 	if b.unanswered = len(g.slots) - first; b.unanswered > 0 {
-		b.begin((*g.requests)[first:])
-	} else {
-		g.refused = append(g.refused, b)
+		b.begin(g.requests[first:])
 	}
 	return b
 }
 
 func (g *batchGroup) addEach(b *batch, operations []*v1.Operation, room room) {
-	g.slots = slices.Grow(g.slots, len(operations))
-	var waiting map[string]bool // An earlier operation on each of these ids may wait.
+	g.slots, g.requests = slices.Grow(g.slots, len(operations)), slices.Grow(g.requests, len(operations))
+	defer func() { clear(b.waiting) }()
 	for i, operation := range operations {
-		*g.requests = append(*g.requests, call.Request{})
-		r := &(*g.requests)[len(g.slots)]
-		refused := g.request(r, operation, room)
-		if r.Follows = r.Follows || waiting[r.ID]; r.Wait > 0 && i+1 < len(operations) {
-			if waiting == nil {
-				waiting = map[string]bool{}
+		g.requests = g.requests[:len(g.slots)+1] // What lies past its end is zero.
+		r := &g.requests[len(g.slots)]
+		refused := g.request(b, r, operation, room)
+		if r.Follows = r.Follows || b.waiting[r.ID]; r.Wait > 0 && i+1 < len(operations) {
+			if b.waiting == nil {
+				b.waiting = map[string]bool{}
 			}
-			waiting[r.ID] = true
+			b.waiting[r.ID] = true
 		}
 		if refused != nil {
-			b.response.Results[i], b.refusedAny = b.result(r.Op, g.service.refuse(r, refused)), true
-			*g.requests = slices.Delete(*g.requests, len(g.slots), len(g.slots)+1)
+			b.response.Results[i] = b.result(r.Op, g.service.refuse(r, refused))
+			g.requests = slices.Delete(g.requests, len(g.slots), len(g.slots)+1)
 		} else {
 			g.slots = append(g.slots, slot{b, int32(i), r.Op})
 		}
@@ -189,38 +198,49 @@ func (g *batchGroup) addEach(b *batch, operations []*v1.Operation, room room) {
 }
 
 // request converts an operation. Unless the answer is nil, the node must not be given it.
-func (g *batchGroup) request(r *call.Request, operation *v1.Operation, room room) (refused *call.Answer) {
+func (g *batchGroup) request(b *batch, r *call.Request, operation *v1.Operation, room room) (refused *call.Answer) {
 	flaw := operationRequest(r, operation)
+	b.keepTexts(r)
 	if g.stream != nil { // Any other operation ends the waits of its id, and so overtakes none.
 		r.Stream, r.Follows = g.stream.id, r.Op == call.Extend || r.Op == call.Get
 	}
 	return cmp.Or(g.service.prepare(g.caller, r, flaw, room), refusalIfLate(r.Op, g.late))
 }
 
-// submit must be called once, after the last add.
-func (g *batchGroup) submit() {
-	for _, b := range g.refused {
-		b.done(b)
+// submit follows the last add, and ends the use of the group. It returns what that takes of the ration for long batches.
+func (g *batchGroup) submit() (cost time.Duration) {
+	for _, b := range g.batches {
+		if b.unanswered == 0 { // It has nothing for the node.
+			b.done(b)
+		}
 	}
-	party, current, requests := g.caller.party, g.service.backend.Plan(), *g.requests
+	party, current := g.caller.party, g.service.backend.Plan()
 	var total effort
 	for from, to := 0, 0; from < len(g.slots); from = to {
 		for enough := total + pieceEffort; to < len(g.slots) && total < enough; to++ {
-			total += party.effortOf(&requests[to], current)
+			total += party.effortOf(&g.requests[to], current)
 		}
 		if from > 0 || to < len(g.slots) {
 			g.conn.Pause()
 		}
-		party.submit(g.service.backend, requests[from:to], &piece{g.slots[from:to], g.stream})
+		p := pieces.get()
+		p.stream, p.unanswered = g.stream, copy(p.slots[:], g.slots[from:to])
+		party.submit(g.service.backend, g.requests[from:to], p)
 	}
-	g.cost = max(g.cost, time.Duration(total/usualEffort)*bulkTime)
-	g.recycleRequests()
+	for _, b := range g.batches {
+		b.release()
+	}
+	cost = max(g.cost, time.Duration(total/usualEffort)*bulkTime)
+	*g = batchGroup{requests: emptied(g.requests), slots: emptied(g.slots), batches: emptied(g.batches)}
+	groups.put(g)
+	return cost
 }
 
 // piece is the requests of a group that go to the node in one Submit.
 type piece struct {
-	slots  []slot
-	stream *pipeline
+	slots      [pieceRequests]slot
+	unanswered int
+	stream     *pipeline
 }
 
 // Waits implements Answerer.
@@ -247,6 +267,10 @@ func (p *piece) Answer(i int, a *call.Answer) {
 	if b.unanswered--; b.unanswered == 0 {
 		b.end()
 		b.done(b)
+	}
+	if p.unanswered--; p.unanswered == 0 {
+		p.stream = nil
+		pieces.put(p)
 	}
 }
 

@@ -64,16 +64,16 @@ func bulkCost(m *v1.BatchRequest) time.Duration {
 	return time.Duration(len(m.Operations)) * bulkTime
 }
 
-// rest follows submit.
-func (g *batchGroup) rest(ctx context.Context) {
-	if a := g.service; g.cost < longBatch*bulkTime || !a.backend.Plan().HasTenants() || !a.contest.isOn() {
+// rest follows the submitting of a group that has some cost.
+func (a *admission) rest(ctx context.Context, cost time.Duration) {
+	if cost < longBatch*bulkTime || !a.backend.Plan().HasTenants() || !a.contest.isOn() {
 		return
 	}
-	if rest := g.caller.party.bulk.take(g.cost); rest > 0 {
+	if rest := callerOf(ctx).party.bulk.take(cost); rest > 0 {
 		select {
 		case <-time.After(rest):
 		case <-ctx.Done():
-		case <-g.service.stopping.Done():
+		case <-a.stopping.Done():
 		}
 	}
 }

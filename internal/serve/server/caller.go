@@ -22,7 +22,7 @@ type callerKey struct{}
 
 // calls returns the context for one of the caller's calls.
 func (c *caller) calls(ctx context.Context) context.Context {
-	return context.WithValue(ctx, callerKey{}, c)
+	return intake.WithValue(ctx, callerKey{}, c)
 }
 
 // callerOf returns who makes a call that the guard has let in.

@@ -12,8 +12,9 @@ type effort int
 const (
 	// usualEffort is the least that an operation counts as.
 	usualEffort effort = 16
-	// pieceEffort takes the node a few tenths of a millisecond.
-	pieceEffort = 64 * usualEffort
+	// pieceEffort takes the node a few tenths of a millisecond. No piece has more than pieceRequests.
+	pieceEffort   = pieceRequests * usualEffort
+	pieceRequests = 64
 )
 
 // noteRoute learns how long the party's routes are, since a change of a reservation does not name its links.

@@ -19,10 +19,11 @@ func ensureRequest(r *call.Request, m *v1.EnsureRequest) flaw {
 	return withChoices(r, m.Options, m.Wait)
 }
 
-func ensureResponse(a *call.Answer) *v1.EnsureResponse {
+func ensureResponse(in *reply, a *call.Answer) *v1.EnsureResponse {
 	if a.Outcome == call.OK {
-		s := new(shown).show(&a.Reservation, a.Plan)
-		return &v1.EnsureResponse{Result: &v1.EnsureResponse_Admitted{Admitted: &s.reservation}, ExpiresIn: s.showLeft(a.Left)}
+		in.ensureAdmitted.Admitted = in.reservationOf(a)
+		in.ensure.Result, in.ensure.ExpiresIn = &in.ensureAdmitted, showDuration(&in.left, a.Left)
+		return &in.ensure
 	}
 	r := unadmitted(a)
 	m := &v1.EnsureResponse{Outdated: r.Outdated, Sequence: r.Sequence, Standing: r.Standing, ExpiresIn: r.ExpiresIn}
@@ -34,9 +35,10 @@ func ensureResponse(a *call.Answer) *v1.EnsureResponse {
 
 // unadmitted is the result of an operation that is Rejected or Overtaken.
 func unadmitted(a *call.Answer) *v1.Result {
-	r := new(v1.Result)
+	s := new(shownRejection)
+	r := &s.result
 	if a.Outcome == call.Rejected {
-		r.Result = &v1.Result_Rejected{Rejected: rejection(a)}
+		s.rejected.Rejected, r.Result = s.show(a), &s.rejected
 	} else {
 		r.Outdated, r.Sequence = new(true), new(uint64(a.Sequence))
 	}

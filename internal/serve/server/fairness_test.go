@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"runtime"
@@ -187,7 +188,7 @@ func TestLongBatchesAreRationedOnlyBesideAnotherTenantsCalls(t *testing.T) {
 			began := time.Now()
 			for range 100 {
 				service.contest.note(p)
-				(&batchGroup{service: service, caller: &caller{party: p}, cost: bulkCost(&v1.BatchRequest{Operations: reserves(size)})}).rest(t.Context())
+				service.rest(context.WithValue(t.Context(), callerKey{}, &caller{party: p}), bulkCost(&v1.BatchRequest{Operations: reserves(size)}))
 			}
 			return time.Since(began)
 		}

@@ -42,6 +42,7 @@ type stub struct {
 	mu         sync.Mutex
 	edge       view.Edge
 	script     func(call.Request) call.Answer
+	instead    func([]call.Request, Answerer) // If it is set, it is all that Submit does.
 	seen       []call.Request
 	mostAtOnce int
 	stalled    bool
@@ -101,6 +102,10 @@ func (s *stub) locked(f func()) {
 func (s *stub) Submit(requests []call.Request, to Answerer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.instead != nil {
+		s.instead(requests, to)
+		return
+	}
 	s.mostAtOnce = max(s.mostAtOnce, len(requests))
 	for i, r := range requests {
 		r = r.Clone() // Its lists are used again once this returns.

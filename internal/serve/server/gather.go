@@ -1,73 +1,71 @@
 package server
 
 import (
-	"sync"
-
 	"headroom/internal/core/call"
+	"headroom/internal/serve/message"
 	"headroom/internal/serve/rpc"
 )
 
 // gathering is single calls that arrived together on one connection. They share a turn of the node, with its readings of
 // the clocks, and their entries are fetched from memory at once. See journal/crowds-at-the-door.md.
 type gathering struct {
+	calls      [pieceRequests]*single
+	unanswered int
+}
+
+// submission is a gathering that has yet to go to the node.
+type submission struct {
 	backend  Backend
 	party    *party
 	effort   effort
-	requests *[]call.Request
+	arena    *message.Arena
+	requests []call.Request
 	calls    []*single
-	room     [16]*single // It spares calls an allocation.
 }
 
-var singles = sync.Pool{New: func() any { return new(single) }}
-
-// gatherer serves one method for quick calls.
-type gatherer[Q any] struct {
-	service  *admission
-	convert  converter[Q]
-	messages sync.Pool
-}
-
-func newGatherer[Q any](a *admission, convert converter[Q]) *gatherer[Q] {
-	return &gatherer[Q]{service: a, convert: convert, messages: sync.Pool{New: func() any { return new(Q) }}}
-}
-
-// serve is submit for a quick call, unless decode fails.
-func (g *gatherer[Q]) serve(c *rpc.Call, text []byte, decode func([]byte, any) error, done func(*call.Answer)) error {
-	m := g.messages.Get().(*Q)
-	if err := decode(text, m); err != nil {
+// gather is submit for a quick call, unless decoding fails.
+func (in *requestReader[Q]) gather(a *admission, c *rpc.Call, text []byte, done func(*single, *call.Answer)) error {
+	group := a.submissionFor(c, callerOf(c.Context()).party)
+	s, err := in.read(group.arena, text)
+	if err != nil {
 		return err
 	}
-	s := singles.Get().(*single)
-	s.flaw = g.convert(&s.request[0], m)
-	*m = *new(Q) // Its lists are the request's now.
-	g.messages.Put(m)
-	if g.service.accept(c.Context(), s, done) {
-		g.service.gather(c, s)
+	if s.from, s.done = c, done; !a.accept(c.Context(), s) {
+		s.recycle()
+		return nil
 	}
-	return nil
-}
-
-func (a *admission) gather(c *rpc.Call, s *single) {
-	g, _ := c.Gathering().(*gathering)
-	if g == nil || g.party != s.party {
-		g = &gathering{backend: a.backend, party: s.party, requests: requestLists.Get().(*[]call.Request)}
-		g.calls = g.room[:0]
-		c.Gather(g)
-	}
-	*g.requests, g.calls = append(*g.requests, s.request[0]), append(g.calls, s)
-	if g.effort += s.party.effortOf(&s.request[0], a.backend.Plan()); g.effort >= pieceEffort {
+	group.requests, group.calls = append(group.requests, s.request[0]), append(group.calls, s)
+	if group.effort += s.party.effortOf(&s.request[0], group.backend.Plan()); group.effort >= pieceEffort {
 		conn := s.conn
 		c.FinishGathering()
 		conn.AwaitStint()
 	}
+	return nil
+}
+
+func (a *admission) submissionFor(c *rpc.Call, p *party) *submission {
+	group, _ := c.Gathering().(*submission)
+	if group == nil || group.party != p {
+		group = submissions.get()
+		group.backend, group.party, group.arena = a.backend, p, message.NewArena()
+		c.Gather(group)
+	}
+	return group
 }
 
 // Finish implements rpc.Gathering.
-func (g *gathering) Finish() {
-	requests := g.requests
-	g.requests = nil
-	g.party.submit(g.backend, *requests, g)
-	recycleList(requests)
+func (s *submission) Finish() {
+	if len(s.calls) > 0 {
+		g := gatherings.get()
+		g.unanswered = copy(g.calls[:], s.calls)
+		s.party.submit(s.backend, s.requests, g)
+	}
+	for _, submitted := range s.calls {
+		submitted.release()
+	}
+	s.arena.Free()
+	*s = submission{requests: emptied(s.requests), calls: emptied(s.calls)}
+	submissions.put(s)
 }
 
 // Answer implements Answerer.
@@ -75,8 +73,10 @@ func (g *gathering) Answer(i int, a *call.Answer) {
 	s := g.calls[i]
 	g.calls[i] = nil
 	s.Answer(0, a)
-	*s = single{}
-	singles.Put(s)
+	s.release()
+	if g.unanswered--; g.unanswered == 0 {
+		gatherings.put(g)
+	}
 }
 
 // Waits implements Answerer.

@@ -150,8 +150,8 @@ func (g *guard) identify(token string, need plan.Role) *caller {
 	if token == "" {
 		return &g.stranger
 	}
-	k, digest := g.currentKeyring(), pki.DigestOf(token)
-	if who := k.callers[digest]; who != nil {
+	k, digest := g.currentKeyring(), pki.AppendDigest(make([]byte, 0, pki.DigestBytes), token)
+	if who := k.callers[pki.Digest(digest)]; who != nil {
 		return who
 	}
 	if (isForOperators(need) || need == plan.RoleRead) && g.isRescue != nil && g.isRescue(token) && !slices.Contains(k.plan.Tokens, plan.SpentToken(string(digest))) {

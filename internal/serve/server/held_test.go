@@ -47,7 +47,8 @@ func TestABatchSaysThatAModifyWasOutdated(t *testing.T) {
 		if got := b.result(call.Modify, &call.Answer{Stale: stale}); got.GetOutdated() != stale {
 			t.Errorf("got %v, where stale is %v", got, stale)
 		}
-		b.recycle()
+		b.release()
+		b.release()
 		b = new(batch)
 	}
 }

@@ -16,4 +16,4 @@ func hintRequest(r *call.Request, m *v1.HintRequest) flaw {
 	return sized(r)
 }
 
-func hintResponse(*call.Answer) *v1.HintResponse { return hinted.GetHinted() }
+func hintResponse(*reply, *call.Answer) *v1.HintResponse { return hinted.GetHinted() }

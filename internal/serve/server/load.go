@@ -1,10 +1,12 @@
 package server
 
 import (
+	"sync/atomic"
 	"time"
 
 	"headroom/internal/core/call"
 	"headroom/internal/serve/intake"
+	"headroom/internal/serve/message"
 )
 
 // Work piles up in flight when it comes faster than the disk or the core takes it. It is counted here, in operations.
@@ -92,6 +94,9 @@ type pendingCall struct {
 	decides bool // Background work makes way for it.
 	started time.Time
 	waited  bool // It was not decided at once, so its time says nothing of the edge's speed.
+
+	texts    message.Texts
+	halfFree atomic.Bool // See letGo.
 }
 
 // begin counts requests that are about to be submitted. It may take their waits away.

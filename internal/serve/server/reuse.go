@@ -1,57 +1,67 @@
 package server
 
 import (
+	"math/bits"
 	"sync"
 
-	v1 "headroom/api/headroomv1"
+	"headroom/api"
 	"headroom/internal/core/call"
 )
 
-// This file reuses the messages of gRPC batches. They would be most of a busy edge's garbage, and collecting
-// that on its one core is what limits its rate: see journal/stream-garbage.md.
+// A call makes no garbage, since collecting that on a busy edge's one core is what sets its p99: see journal/request-path.md.
+// What is used again has these owners.
 //
-// Two rules make that safe. A request's messages are given back only after Submit, since a call.Request
-// shares their lists. A batch is given back only after its response has been encoded.
+//   - A request's messages lie in a message.Arena, which is freed after Submit, since a call.Request shares their lists.
+//   - Its id and owner move to the texts of its batch or single, since its answer shares those. That is recycled once
+//     the response has been encoded and Submit has returned, in either order.
+//   - A piece or a gathering is recycled at its last answer.
+
+// pool holds values that are ready for use.
+type pool[T any] struct{ idle sync.Pool }
+
+func (p *pool[T]) get() *T {
+	if v, ok := p.idle.Get().(*T); ok {
+		return v
+	}
+	return new(T)
+}
+
+func (p *pool[T]) put(v *T) { p.idle.Put(v) }
 
 var (
-	requestLists = sync.Pool{New: func() any { return new([]call.Request) }}
-	batches      = sync.Pool{New: func() any { return new(batch) }}
-	shownPool    = sync.Pool{New: func() any { return new(shownBlock) }}
+	// Batches are kept by the length in bits of their size, so that a small one that waits does not hold the memory of a large one.
+	batches     [batchSizes]pool[batch]
+	groups      pool[batchGroup]
+	pieces      pool[piece]
+	shownBlocks pool[shownBlock]
+	singles     pool[single]
+	gatherings  pool[gathering]
+	submissions pool[submission]
+	awaiteds    pool[awaited]
+	replies     pool[reply]
 )
 
-// mostResultsKept keeps a small batch that waits from holding the list of a large one.
-const mostResultsKept = 64
+const (
+	batchSizes = 11
 
-// decodeBatch reads a batch into messages from the pools.
-func decodeBatch(text []byte) (*v1.BatchRequest, error) {
-	m := v1.BatchRequestFromVTPool()
-	return m, decode(text, m)
+	_ uint = 1<<(batchSizes-1) - 1 - api.MaxBatch
+)
+
+func batchesOf(operations int) *pool[batch] { return &batches[bits.Len(uint(operations))] }
+
+// emptied returns a list to be filled again, which keeps nothing alive.
+func emptied[T any](list []T) []T {
+	clear(list)
+	return list[:0]
 }
 
-// addOwned is add for a message that its caller will not use again.
-func (g *batchGroup) addOwned(m *v1.BatchRequest, done func(*batch)) *batch {
-	b := g.add(m, done)
-	// A pool would keep the lists of a message that is past a limit, and those can be megabytes long.
-	if !b.refusedAny {
-		g.owned = append(g.owned, m)
-	}
-	return b
+// keepTexts has a request's id and owner last as long as the call.
+func (p *pendingCall) keepTexts(r *call.Request) {
+	r.ID, r.Owner = p.texts.Keep(r.ID), p.texts.Keep(r.Owner)
 }
 
-// recycleRequests follows Submit.
-func (g *batchGroup) recycleRequests() {
-	for _, m := range g.owned {
-		m.ReturnToVTPool()
-	}
-	recycleList(g.requests)
-	g.requests, g.owned = nil, nil
-}
-
-func recycleList(requests *[]call.Request) {
-	clear(*requests)
-	*requests = (*requests)[:0]
-	requestLists.Put(requests)
-}
+// letGo is called once by whoever submits a call, and once by whoever sends its response. It reports whether the call may be recycled.
+func (p *pendingCall) letGo() (last bool) { return p.halfFree.Swap(true) }
 
 // shownBlock saves most visits to the pool, and keeps a response together in memory.
 type shownBlock struct {
@@ -62,23 +72,41 @@ type shownBlock struct {
 
 func (b *batch) takeShown() *shown {
 	if b.shown == nil || b.shown.used == len(b.shown.items) {
-		block := shownPool.Get().(*shownBlock)
+		block := shownBlocks.get()
 		b.shown, block.next, block.used = block, b.shown, 0
 	}
 	b.shown.used++
 	return &b.shown.items[b.shown.used-1]
 }
 
-// recycle ends the use of a batch and its response.
-func (b *batch) recycle() {
+// release is letGo for a batch.
+func (b *batch) release() {
+	if last := b.letGo(); !last {
+		return
+	}
 	for b.shown != nil {
 		s := b.shown
 		b.shown, s.next = s.next, nil
-		shownPool.Put(s)
+		shownBlocks.put(s)
 	}
-	if results := b.response.Results; cap(results) <= mostResultsKept {
-		clear(results)
-		*b = batch{response: v1.BatchResponse{Results: results[:0]}}
-		batches.Put(b)
+	b.texts.Clear()
+	results, texts := b.response.Results, b.texts
+	*b = batch{waiting: b.waiting}
+	b.response.Results, b.texts = emptied(results), texts
+	batchesOf(len(results)).put(b)
+}
+
+// release is letGo for a single.
+func (s *single) release() {
+	if last := s.letGo(); last {
+		s.recycle()
 	}
+}
+
+func (s *single) recycle() {
+	s.texts.Clear()
+	texts := s.texts
+	*s = single{}
+	s.texts = texts
+	singles.put(s)
 }

@@ -160,7 +160,7 @@ func (s connectStream) Context() context.Context { return s.ctx }
 
 func (s connectStream) Authorization() string { return s.RequestHeader().Get("Authorization") }
 
-func (s connectStream) receive(take func(*v1.BatchRequest) error) error {
+func (s connectStream) receive(into *received) error {
 	text, err := s.Receive()
 	if err != nil {
 		return err
@@ -170,7 +170,7 @@ func (s connectStream) receive(take func(*v1.BatchRequest) error) error {
 	if err != nil {
 		return err
 	}
-	return take(m)
+	return into.take(m)
 }
 
 func (s connectStream) send(batches []*batch) error {

@@ -57,7 +57,7 @@ func (s shortcuts) find(ctx context.Context, path []byte, header func(name strin
 }
 
 func (s shortcuts) serveHTTP1(x *http1.Exchange) bool {
-	method, who := s.find(x.Context(), x.PostTarget(), func(name string) string { return string(x.Header(name)) })
+	method, who := s.find(x.Context(), x.PostTarget(), x.Header)
 	return who != nil && method.http1(who.calls(x.Context()), x)
 }
 
@@ -71,54 +71,71 @@ func (s shortcuts) offerHTTP2(ctx context.Context, path string, header func(name
 // plainCall tells the error writer which protocol to answer in.
 var plainCall = &http.Request{Method: http.MethodPost, Header: http.Header{"Content-Type": {jsonType}}}
 
-func newShortcut[Q, A any](a *admission, name string, convert converter[Q], respond func(*call.Answer) *A) shortcut {
-	return shortcut{name, blockingShortcut(name, blocking(a, convert, respond)), quickShortcut(a, convert, respond)}
+// jsonMethod is one method's shortcuts.
+type jsonMethod[Q, A any] struct {
+	requestReader[Q]
+	service *admission
+	name    string
+	respond responder[A]
 }
 
-func blockingShortcut[Q, A any](name string, method func(context.Context, *Q) (*A, error)) func(context.Context, *http1.Exchange) bool {
-	return func(ctx context.Context, x *http1.Exchange) bool {
-		body, ok := x.SmallBody()
-		if !ok {
-			return false
-		}
-		awaitTurn(ctx, name)
-		m := new(Q)
-		if message.JSON("").Unmarshal(body, m) != nil {
-			return false
-		}
-		answer, err := method(ctx, m)
-		if err == nil {
-			body, err = message.JSON("").MarshalAppend(body[:0], answer)
-		}
-		if err != nil {
-			refuse(x.Writer(), plainCall, err)
-		} else {
-			x.Reply(http.StatusOK, string(x.Header("Content-Type")), body)
-		}
-		return true
+func newShortcut[Q, A any](a *admission, name string, convert converter[Q], respond responder[A]) shortcut {
+	m := &jsonMethod[Q, A]{requestReader[Q]{convert: convert, decode: (*message.Arena).ReadJSON}, a, name, respond}
+	done := m.answerHTTP2
+	// Over HTTP/2 it runs on the connection's own goroutine, and leaves the reply to whoever brings the answer.
+	return shortcut{name, m.serveHTTP1, func(c *rpc.Call, body []byte) bool {
+		return a.guard.confirm(c.Context()) == nil && m.gather(a, c, body, done) == nil
+	}}
+}
+
+func (m *jsonMethod[Q, A]) serveHTTP1(ctx context.Context, x *http1.Exchange) bool {
+	body, ok := x.SmallBody()
+	if !ok {
+		return false
+	}
+	awaitTurn(ctx, m.name)
+	arena := message.NewArena()
+	s, err := m.read(arena, body)
+	if err != nil {
+		arena.Free()
+		return false
+	}
+	w := awaiteds.get()
+	err = m.service.submitFor(ctx, s, w)
+	arena.Free()
+	var answer *call.Answer
+	if err == nil {
+		answer, err = w.collect(ctx)
+	}
+	if err == nil {
+		err = m.encode(answer, func(text []byte) { x.Reply(http.StatusOK, x.Header("Content-Type"), text) })
+	}
+	if err != nil {
+		refuse(x.Writer(), plainCall, err)
+	}
+	if answer != nil {
+		s.recycle()
+		awaiteds.put(w)
+	}
+	return true
+}
+
+func (m *jsonMethod[Q, A]) answerHTTP2(s *single, answer *call.Answer) {
+	err := answerError(answer)
+	if err == nil {
+		err = m.encode(answer, s.from.RespondOK)
+	}
+	if err != nil {
+		s.from.Respond(func(w http.ResponseWriter) { refuse(w, plainCall, err) })
 	}
 }
 
-// quickShortcut runs on the connection's own goroutine, and leaves the reply to whoever brings the answer.
-func quickShortcut[Q, A any](a *admission, convert converter[Q], respond func(*call.Answer) *A) rpc.Shortcut {
-	const usualBytes = 320 // An admit takes about this many.
-	method := newGatherer(a, convert)
-	return func(c *rpc.Call, body []byte) bool {
-		if a.guard.confirm(c.Context()) != nil {
-			return false
-		}
-		err := method.serve(c, body, message.JSON("").Unmarshal, func(answer *call.Answer) {
-			var text []byte
-			err := answerError(answer)
-			if err == nil {
-				text, err = message.JSON("").MarshalAppend(make([]byte, 0, usualBytes), respond(answer))
-			}
-			if err != nil {
-				c.Respond(func(w http.ResponseWriter) { refuse(w, plainCall, err) })
-			} else {
-				c.RespondOK(text)
-			}
-		})
-		return err == nil
+// encode calls send unless it fails. The text is valid only during that.
+func (m *jsonMethod[Q, A]) encode(answer *call.Answer, send func(text []byte)) (err error) {
+	r := replies.get()
+	defer replies.put(r)
+	if r.json, err = message.JSON("").MarshalAppend(r.json[:0], m.respond(r, answer)); err == nil {
+		send(r.json)
 	}
+	return err
 }

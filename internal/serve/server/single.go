@@ -19,7 +19,9 @@ type single struct {
 	pendingCall
 	request [1]call.Request
 	flaw    flaw
-	done    func(*call.Answer)
+	done    func(*single, *call.Answer)
+	from    *rpc.Call // A quick call has this,
+	awaited *awaited  // and one with a goroutine has this.
 }
 
 func newSingle[Q any](convert converter[Q], m *Q) *single {
@@ -28,25 +30,51 @@ func newSingle[Q any](convert converter[Q], m *Q) *single {
 	return s
 }
 
+// requestReader makes one method's singles without garbage.
+type requestReader[Q any] struct {
+	convert  converter[Q]
+	decode   func(*message.Arena, []byte, any) error
+	messages pool[Q]
+}
+
+// read returns a single that needs the arena until it has been submitted.
+func (in *requestReader[Q]) read(arena *message.Arena, text []byte) (*single, error) {
+	m := in.messages.get()
+	if err := in.decode(arena, text, m); err != nil {
+		return nil, err
+	}
+	s := singles.get()
+	s.flaw = in.convert(&s.request[0], m)
+	s.keepTexts(&s.request[0])
+	*m = *new(Q) // Its lists are the request's now.
+	in.messages.put(m)
+	return s, nil
+}
+
 func singleOf(r *call.Request) *single {
 	return &single{request: [1]call.Request{*r}}
 }
 
 // submit completes a request, and calls done once with its answer, now or later. The rules of Answerer hold for done.
 func (a *admission) submit(ctx context.Context, s *single, done func(*call.Answer)) {
-	if a.accept(ctx, s, done) {
+	s.done = func(_ *single, answer *call.Answer) { done(answer) }
+	a.submitAlone(ctx, s)
+}
+
+func (a *admission) submitAlone(ctx context.Context, s *single) {
+	if a.accept(ctx, s) {
 		s.party.submit(a.backend, s.request[:], s)
 	}
 }
 
 // accept is the first half of submit. Unless it has refused the request, that must then go to the node.
-func (a *admission) accept(ctx context.Context, s *single, done func(*call.Answer)) bool {
+func (a *admission) accept(ctx context.Context, s *single) bool {
 	who, r := callerOf(ctx), &s.request[0]
 	if refused := a.prepare(who, r, s.flaw, who.party.room()); refused != nil {
-		done(a.refuse(r, refused))
+		s.done(s, a.refuse(r, refused))
 		return false
 	}
-	s.service, s.party, s.conn, s.done = a, who.party, intake.FromContext(ctx), done
+	s.service, s.party, s.conn = a, who.party, intake.FromContext(ctx)
 	s.begin(s.request[:])
 	return true
 }
@@ -58,27 +86,50 @@ func (s *single) Answer(_ int, a *call.Answer) {
 	}
 	s.note(s.request[0].Op, a)
 	s.end()
-	s.done(a)
+	s.done(s, a)
 }
 
 // Waits implements Answerer.
 func (s *single) Waits(int) { s.setAside() }
 
-// await is submit for a caller that has a goroutine of its own. Any outcome after Rejected is an error.
+// awaited is where an answer is left for a caller that has a goroutine of its own.
+type awaited struct {
+	answer  call.Answer
+	arrived chan struct{}
+}
+
+// await is submit for such a caller. Any outcome after Rejected is an error.
 func (a *admission) await(ctx context.Context, s *single) (*call.Answer, error) {
-	if err := a.guard.confirm(ctx); err != nil {
+	w := new(awaited)
+	if err := a.submitFor(ctx, s, w); err != nil {
 		return nil, err
 	}
-	answer, answered := new(call.Answer), make(chan struct{})
-	a.submit(ctx, s, func(given *call.Answer) {
-		*answer = *given
-		close(answered)
-	})
-	if err := wait(ctx, answered); err != nil {
+	return w.collect(ctx)
+}
+
+// submitFor is the first half of await.
+func (a *admission) submitFor(ctx context.Context, s *single, w *awaited) error {
+	if err := a.guard.confirm(ctx); err != nil {
+		return err
+	}
+	if w.arrived == nil {
+		w.arrived = make(chan struct{}, 1)
+	}
+	s.awaited, s.done = w, func(s *single, given *call.Answer) {
+		s.awaited.answer = *given
+		s.awaited.arrived <- struct{}{}
+	}
+	a.submitAlone(ctx, s)
+	return nil
+}
+
+// collect is the second. It returns no answer if the call is cut short, and the node then still has it.
+func (w *awaited) collect(ctx context.Context) (*call.Answer, error) {
+	if err := wait(ctx, w.arrived); err != nil {
 		return nil, err
 	}
 	intake.FromContext(ctx).AwaitStint() // One sync can wake thousands of callers.
-	return answer, answerError(answer)
+	return &w.answer, answerError(&w.answer)
 }
 
 // cutShort is the error of a call whose context has ended. A caller that still listens did not cancel it: a revocation or a stop of the server did.
@@ -103,7 +154,11 @@ func wait(ctx context.Context, event <-chan struct{}) error {
 }
 
 // decode reads a gRPC request that has lists of messages.
-func decode(text []byte, m any) error {
+func decode(arena *message.Arena, text []byte, m any) error {
+	if plain := arena.ReadWire(text, m); plain {
+		return nil
+	}
+	proto.Reset(m.(proto.Message))
 	if err := message.CheckWire(text, m.(proto.Message)); err != nil {
 		return reason.InvalidRequest.New(err.Error())
 	}
@@ -111,29 +166,31 @@ func decode(text []byte, m any) error {
 }
 
 // quick serves a method over gRPC, and leaves the reply to whoever brings the answer.
-func quick[Q, A any](a *admission, convert converter[Q], respond func(*call.Answer) *A) rpc.Quick {
-	method := newGatherer(a, convert)
+func quick[Q, A any](a *admission, convert converter[Q], respond responder[A]) rpc.Quick {
+	in := &requestReader[Q]{convert: convert, decode: decode}
+	done := func(s *single, answer *call.Answer) {
+		if err := answerError(answer); err != nil {
+			s.from.Fail(err)
+			return
+		}
+		r := replies.get()
+		s.from.Reply(respond(r, answer))
+		replies.put(r)
+	}
 	return func(c *rpc.Call, request []byte) {
-		err := method.serve(c, request, decode, func(answer *call.Answer) {
-			if err := answerError(answer); err != nil {
-				c.Fail(err)
-			} else {
-				c.Reply(respond(answer))
-			}
-		})
-		if err != nil {
+		if err := in.gather(a, c, request, done); err != nil {
 			c.Fail(err)
 		}
 	}
 }
 
 // blocking serves a method from a goroutine of the call's own.
-func blocking[Q, A any](a *admission, convert converter[Q], respond func(*call.Answer) *A) func(context.Context, *Q) (*A, error) {
+func blocking[Q, A any](a *admission, convert converter[Q], respond responder[A]) func(context.Context, *Q) (*A, error) {
 	return func(ctx context.Context, m *Q) (*A, error) {
 		answer, err := a.await(ctx, newSingle(convert, m))
 		if err != nil {
 			return nil, err
 		}
-		return respond(answer), nil
+		return respond(new(reply), answer), nil
 	}
 }

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
+	"time"
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
@@ -13,6 +15,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/serve/intake"
+	"headroom/internal/serve/message"
 	"headroom/internal/serve/rpc"
 )
 
@@ -55,22 +58,40 @@ func openStream(ctx context.Context) (end func(), _ error) {
 type batchStream interface {
 	Context() context.Context
 	Authorization() string
-	// receive waits for batches, and hands them to take. It stops at take's first error.
-	receive(take func(*v1.BatchRequest) error) error
+	// receive waits for batches, and has them taken. It stops at the first that is not.
+	receive(*received) error
 	send([]*batch) error
+}
+
+// received is the batches that a stream has read, and has yet to submit.
+type received struct {
+	caller   *caller
+	arena    *message.Arena // A stream that waits for batches has none.
+	messages []*v1.BatchRequest
+	weight   int64
+}
+
+func (r *received) take(m *v1.BatchRequest) error {
+	err := r.caller.checkBatch(m)
+	if err == nil {
+		r.messages, r.weight = append(r.messages, m), r.weight+weight(len(m.Operations))
+	}
+	return err
 }
 
 type grpcStream struct{ *rpc.Stream }
 
-func (s grpcStream) receive(take func(*v1.BatchRequest) error) error {
+func (s grpcStream) receive(into *received) error {
 	conn := intake.FromContext(s.Context())
-	return s.Receive(gatherBytes, func(message []byte) error {
-		conn.AwaitStint()
-		m, err := decodeBatch(message)
+	return s.Receive(gatherBytes, func(text []byte) error {
+		if conn.AwaitStint(); into.arena == nil {
+			into.arena = message.NewArena()
+		}
+		m, err := decodeBatch(into.arena, text)
 		if err != nil {
 			return err
 		}
-		return take(m)
+		return into.take(m)
 	})
 }
 
@@ -94,7 +115,8 @@ type pipeline struct {
 	allowedBy *plan.Plan // Only the reader uses it, and stops at a refusal.
 
 	mu      sync.Mutex
-	ordered []*batch // These have no tag, and are unanswered or behind one that is.
+	ordered []*batch // These have no tag, and are unanswered or behind one that is,
+	passed  int      // except that so many places at the front are empty.
 	ready   []*batch
 	open    int   // This many batches were read, and their responses not yet sent.
 	window  int64 // This is their weight, without those that are tagged and waiting.
@@ -139,27 +161,24 @@ func signal(c chan struct{}) {
 // read waits for room before it decodes, since a decoded message can be fifty times the size of its bytes.
 func (p *pipeline) read() {
 	var err error
-	var messages []*v1.BatchRequest
-	var total int64
-	who, conn := callerOf(p.stream.Context()), intake.FromContext(p.stream.Context())
-	take := func(m *v1.BatchRequest) error {
-		err := who.checkBatch(m)
-		if err == nil {
-			messages, total = append(messages, m), total+weight(len(m.Operations))
-		}
-		return err
-	}
+	ctx := p.stream.Context()
+	in, conn := &received{caller: callerOf(ctx)}, intake.FromContext(ctx)
 	for err == nil {
 		if err = p.awaitRoom(); err == nil {
-			err = p.stream.receive(take)
+			err = p.stream.receive(in)
 		}
-		if len(messages) > 0 { // Those that came before an error are served.
-			err = cmp.Or(p.submit(messages, total), err)
+		var cost time.Duration
+		if len(in.messages) > 0 { // Those that came before an error are served.
+			var refusal error
+			cost, refusal = p.submit(in.messages, in.weight)
+			err = cmp.Or(refusal, err)
 		}
-		if clear(messages); total >= heavyGroup {
+		heavy := in.weight >= heavyGroup
+		in.arena.Free()
+		*in = received{caller: in.caller, messages: emptied(in.messages)}
+		if p.service.rest(ctx, cost); heavy {
 			conn.YieldTurn()
 		}
-		messages, total = messages[:0], 0
 	}
 	p.end(err)
 }
@@ -187,28 +206,27 @@ func (p *pipeline) awaitRoom() (err error) {
 	return err
 }
 
-// submit waits in turn with the other streams for room for a group of some weight.
-func (p *pipeline) submit(messages []*v1.BatchRequest, total int64) error {
+// submit waits in turn with the other streams for room for a group of some weight. It returns the group's cost.
+func (p *pipeline) submit(messages []*v1.BatchRequest, total int64) (cost time.Duration, _ error) {
 	ctx, room := p.stream.Context(), min(total, maxStreamLoad)
 	if err := p.load.Await(ctx, room); err != nil {
-		return cutShort(ctx)
+		return 0, cutShort(ctx)
 	}
 	defer func() { p.load.Add(-room) }() // The batches take theirs out of it.
 	intake.FromContext(ctx).AwaitStint()
 	if err := p.checkToken(); err != nil {
-		return err
+		return 0, err
 	}
 	g := p.service.newBatchGroup(ctx)
 	g.stream, g.late = p, rpc.Held(ctx) > p.service.longestHold
-	defer g.rest(ctx)
-	defer g.submit() // The node's answers take the lock.
+	defer func() { cost = g.submit() }() // The node's answers take the lock.
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.ended != nil {
-		return p.ended
+		return 0, p.ended
 	}
 	for _, m := range messages {
-		b := g.addOwned(m, p.done)
+		b := g.add(m, p.done)
 		p.open++
 		if m.Tag == nil {
 			p.ordered = append(p.ordered, b)
@@ -217,7 +235,7 @@ func (p *pipeline) submit(messages []*v1.BatchRequest, total int64) error {
 		b.place.held = min(weight(len(m.Operations)), room)
 		room -= b.place.held
 	}
-	return nil
+	return 0, nil
 }
 
 // checkToken looks again only under a new plan, since nothing else takes a right away.
@@ -264,13 +282,11 @@ func (p *pipeline) answered(b *batch) {
 		p.enterWindow(b)
 		p.ready = append(p.ready, b)
 	}
-	for len(p.ordered) > 0 && p.ordered[0].place.answered {
-		p.ready = append(p.ready, p.ordered[0])
-		if p.ordered[0] = nil; len(p.ordered) == 1 {
-			p.ordered = p.ordered[:0]
-		} else {
-			p.ordered = p.ordered[1:]
-		}
+	for ; p.passed < len(p.ordered) && p.ordered[p.passed].place.answered; p.passed++ {
+		p.ready, p.ordered[p.passed] = append(p.ready, p.ordered[p.passed]), nil
+	}
+	if 2*p.passed >= len(p.ordered) {
+		p.ordered, p.passed = slices.Delete(p.ordered, 0, p.passed), 0
 	}
 	if len(p.ready) > 0 {
 		signal(p.work)
@@ -308,7 +324,7 @@ func (p *pipeline) sent(batches []*batch) error {
 	defer p.mu.Unlock()
 	for _, b := range batches {
 		p.window -= weight(len(b.response.Results))
-		b.recycle()
+		b.release()
 	}
 	signal(p.room)
 	if p.open -= len(batches); p.open == 0 {
