@@ -127,7 +127,7 @@ func TestAnIDLastsUntilItIsAnsweredAndSubmitHasReturned(t *testing.T) {
 			})
 		}
 		callers.Wait()
-		close(late)
+		f.node.locked(func() { close(late) })
 		answering.Wait()
 	}
 }
