@@ -61,6 +61,7 @@ type Request struct {
 	Until  unit.Time
 	Cursor uint64
 	Limit  int
+	Room   *Room // A listing's page may lie there.
 
 	Tenant unit.Tenant // The id, the group and the owner are this tenant's.
 	Caller string      // It names the caller's token, if there is one.
@@ -120,6 +121,7 @@ const MaxUnanswered = 1 << 17
 // Clone returns a copy that shares nothing with the request.
 func (r *Request) Clone() Request {
 	c := *r
+	c.Room = nil
 	c.ID, c.Path, c.Links = strings.Clone(r.ID), strings.Clone(r.Path), cloneAll(r.Links)
 	c.Class, c.Group, c.Owner, c.Options = strings.Clone(r.Class), strings.Clone(r.Group), strings.Clone(r.Owner), nil
 	c.LinksKey, c.PathLinks = slices.Clone(r.LinksKey), cloneAll(r.PathLinks)

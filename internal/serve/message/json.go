@@ -45,7 +45,7 @@ func (a *Arena) ReadJSON(b []byte, m any) error {
 	if err := checkShape(b, m.(proto.Message)); err != nil {
 		return err
 	}
-	if plain := a.readPlain(b, m); plain {
+	if plain := a.readPlain(b, m, nil); plain {
 		return nil
 	}
 	err := protojson.Unmarshal(b, m.(proto.Message))

@@ -21,11 +21,11 @@ import (
 // shortBytes of any message are decoded in about a tenth of a millisecond.
 const shortBytes = 4 << 10
 
-// DecodeJSONBatch reads a long batch one operation at a time, with a pause before each. It holds a lock, as LongJSON does.
-func DecodeJSONBatch(text []byte, pause func(), alone sync.Locker) (*v1.BatchRequest, error) {
-	m := new(v1.BatchRequest)
+// ReadJSONBatch reads a long batch one operation at a time, with a pause before each. It holds a lock, as LongJSON does.
+func (a *Arena) ReadJSONBatch(text []byte, pause func(), alone sync.Locker) (*v1.BatchRequest, error) {
+	m := a.NewBatch()
 	if text = bytes.TrimPrefix(text, byteOrderMark); len(text) <= shortBytes {
-		return m, JSON("").Unmarshal(text, m)
+		return m, a.ReadJSON(text, m)
 	}
 	alone.Lock()
 	defer alone.Unlock()
@@ -33,6 +33,10 @@ func DecodeJSONBatch(text []byte, pause func(), alone sync.Locker) (*v1.BatchReq
 	if err := checkShape(text, m); err != nil {
 		return nil, err
 	}
+	if plain := a.readPlain(text, m, pause); plain {
+		return m, nil
+	}
+	m.Reset()
 	in := json.NewDecoder(bytes.NewReader(text))
 	if !enterList(in, "operations") {
 		return m, JSON("").Unmarshal(text, m)

@@ -30,7 +30,7 @@ func FuzzALongBatchReadsLikeAShortOne(f *testing.F) {
 		want := new(v1.BatchRequest)
 		wantErr := JSON("").Unmarshal(text, want)
 		pauses := 0
-		got, err := DecodeJSONBatch(text, func() { pauses++ }, new(sync.Mutex))
+		got, err := NewArena().ReadJSONBatch(text, func() { pauses++ }, new(sync.Mutex))
 		if (err == nil) != (wantErr == nil) || err == nil && (!proto.Equal(got, want) || pauses < len(want.Operations)) {
 			t.Errorf("got %v and %v after %d pauses; want %v and %v", got, err, pauses, want, wantErr)
 		}

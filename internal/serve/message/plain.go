@@ -111,6 +111,7 @@ func (w *plainWriter) fraction(nanos int32) {
 type plainReader struct {
 	rest     []byte
 	arena    *Arena
+	pause    func() // Unless it is nil, it comes before each object and list.
 	declined bool
 }
 
@@ -118,8 +119,8 @@ type plainReader struct {
 type fieldSet uint64
 
 // readPlain takes an empty message, and may leave it partly filled if it reports false.
-func (a *Arena) readPlain(text []byte, m any) bool {
-	r := plainReader{rest: text, arena: a}
+func (a *Arena) readPlain(text []byte, m any, pause func()) bool {
+	r := plainReader{rest: text, arena: a, pause: pause}
 	r.message(m)
 	r.skipSpace()
 	return !r.declined && len(r.rest) == 0
@@ -151,6 +152,9 @@ func (r *plainReader) expect(mark byte) {
 
 // open begins an object or a list, and reports whether it has an item.
 func (r *plainReader) open(opening, closing byte) (more bool) {
+	if r.pause != nil {
+		r.pause()
+	}
 	r.expect(opening)
 	closed := r.take(closing)
 	return !closed && !r.declined

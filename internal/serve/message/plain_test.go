@@ -92,7 +92,7 @@ func TestPlainAnswersAreThoseOfProtojson(t *testing.T) {
 func readsAlike(t *testing.T, text []byte, like proto.Message) bool {
 	got, want, arena := like.ProtoReflect().New().Interface(), proto.Clone(like), NewArena()
 	defer arena.Free()
-	plain := arena.readPlain(text, got)
+	plain := arena.readPlain(text, got, nil)
 	if !plain {
 		return false
 	}

@@ -225,20 +225,40 @@ func getResponse(r *reply, a *call.Answer) *v1.GetResponse {
 	return &v1.GetResponse{Reservation: r.reservationOf(a)}
 }
 
-func listResponse(a *call.Answer, oneTenant *bool) *v1.ListResponse {
-	found := make([]*v1.Reservation, len(a.Page.Reservations))
-	for i := range found {
-		found[i] = reservation(&a.Page.Reservations[i], a.Plan)
-	}
-	return &v1.ListResponse{Reservations: found, NextPageToken: pageToken(a.Page.Next), Incomplete: a.Page.Incomplete, EventCursor: a.Page.After.String(), OneTenant: oneTenant}
+// pageMessages holds the messages of a page's list, and may have held another's before.
+type pageMessages struct {
+	items        []shownEvent
+	reservations []*v1.Reservation
+	events       []*v1.Event
 }
 
-func listEventsResponse(a *call.Answer, oneTenant *bool) *v1.ListEventsResponse {
-	events := make([]*v1.Event, len(a.Page.Events))
-	for i := range events {
-		events[i] = new(shownEvent).show(&a.Page.Events[i], a.Plan)
+func (m *pageMessages) take(n int) []shownEvent {
+	if len(m.items) < n {
+		m.items = make([]shownEvent, n)
 	}
-	page := &v1.ListEventsResponse{Events: events, Next: a.Page.After.String(), CaughtUp: a.Page.CaughtUp, OneTenant: oneTenant}
+	return m.items[:n]
+}
+
+func (m *pageMessages) showEvents(events []call.Event, p *plan.Plan) []*v1.Event {
+	items := m.take(len(events))
+	m.events = m.events[:0]
+	for i := range events {
+		m.events = append(m.events, items[i].show(&events[i], p))
+	}
+	return m.events
+}
+
+func listResponse(m *pageMessages, a *call.Answer, oneTenant *bool) *v1.ListResponse {
+	items := m.take(len(a.Page.Reservations))
+	m.reservations = m.reservations[:0]
+	for i := range items {
+		m.reservations = append(m.reservations, &items[i].reservation.show(&a.Page.Reservations[i], a.Plan).reservation)
+	}
+	return &v1.ListResponse{Reservations: m.reservations, NextPageToken: pageToken(a.Page.Next), Incomplete: a.Page.Incomplete, EventCursor: a.Page.After.String(), OneTenant: oneTenant}
+}
+
+func listEventsResponse(m *pageMessages, a *call.Answer, oneTenant *bool) *v1.ListEventsResponse {
+	page := &v1.ListEventsResponse{Events: m.showEvents(a.Page.Events, a.Plan), Next: a.Page.After.String(), CaughtUp: a.Page.CaughtUp, OneTenant: oneTenant}
 	for _, gap := range a.Page.Gaps {
 		page.Gaps = append(page.Gaps, &v1.Gap{Kind: gapKinds[gap.Kind], First: gap.First, Last: gap.Last, Tenant: gap.Tenant})
 	}

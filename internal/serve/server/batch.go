@@ -72,21 +72,23 @@ func decodeBatch(arena *message.Arena, text []byte) (*v1.BatchRequest, error) {
 
 func (a *admission) connectBatch(ctx context.Context, text *rpc.Encoded) (*rpc.Encoded, error) {
 	info, _ := connect.CallInfoForHandlerContext(ctx)
-	m, err := decodeConnectBatch(ctx, info.RequestHeader(), text)
+	arena := message.NewArena()
+	m, err := decodeConnectBatch(ctx, info.RequestHeader(), arena, text)
 	if err != nil {
 		return nil, err
 	}
-	response, err := a.blockingBatch(ctx, m)
+	b, err := a.blockingBatch(ctx, m, arena)
 	if err != nil {
 		return nil, err
 	}
-	return encodeConnectBatch(ctx, info.RequestHeader(), response)
+	defer b.release()
+	return encodeConnectBatch(ctx, info.RequestHeader(), &b.response)
 }
 
 // decodeConnectBatch also frees the text, which Connect keeps until the answer.
-func decodeConnectBatch(ctx context.Context, header http.Header, text *rpc.Encoded) (m *v1.BatchRequest, err error) {
+func decodeConnectBatch(ctx context.Context, header http.Header, arena *message.Arena, text *rpc.Encoded) (m *v1.BatchRequest, err error) {
 	if wantsJSON(header) {
-		m, err = message.DecodeJSONBatch(*text, intake.FromContext(ctx).Pause, &callerOf(ctx).party.longJSON)
+		m, err = arena.ReadJSONBatch(*text, intake.FromContext(ctx).Pause, &callerOf(ctx).party.longJSON)
 	} else if err = message.CheckWire(*text, m); err == nil {
 		m = new(v1.BatchRequest)
 		err = proto.Unmarshal(*text, m)
@@ -108,20 +110,23 @@ func encodeConnectBatch(ctx context.Context, header http.Header, m *v1.BatchResp
 	return &text, err
 }
 
-func (a *admission) blockingBatch(ctx context.Context, m *v1.BatchRequest) (*v1.BatchResponse, error) {
+// blockingBatch takes over the message's arena, which may be nil.
+func (a *admission) blockingBatch(ctx context.Context, m *v1.BatchRequest, arena *message.Arena) (*batch, error) {
 	if err := callerOf(ctx).checkBatch(m); err != nil {
 		return nil, err
 	}
 	g, answered := a.newBatchGroup(ctx), make(chan struct{})
 	b := g.add(m, func(*batch) { close(answered) })
-	a.rest(ctx, g.submit())
+	cost := g.submit()
+	arena.Free()
+	a.rest(ctx, cost)
 	if err := wait(ctx, answered); err != nil {
 		return nil, err
 	}
 	if missedLeader(&b.response) {
 		return nil, api.ErrNotLeader
 	}
-	return &b.response, nil
+	return b, nil
 }
 
 // batchGroup is batches that go to the node together, and so share one turn of it. Each is answered by itself.

@@ -36,15 +36,12 @@ func setTime(m *timestamppb.Timestamp, t unit.Time) *timestamppb.Timestamp {
 }
 
 // binaryEvents encodes a page of events in slices, and makes no garbage for each. Protobuf joins the lists of messages that follow one another.
-func (r *readers) binaryEvents(a *call.Answer, oneTenant *bool) (text []byte, _ error) {
+func (r *readers) binaryEvents(messages *pageMessages, a *call.Answer, oneTenant *bool) (text []byte, _ error) {
 	const sliceEvents = 100
-	messages, part := make([]shownEvent, min(len(a.Page.Events), sliceEvents)), new(v1.ListEventsResponse)
+	part := new(v1.ListEventsResponse)
 	for events := range slices.Chunk(a.Page.Events, sliceEvents) {
 		r.pause()
-		part.Events = part.Events[:0]
-		for i := range events {
-			part.Events = append(part.Events, messages[i].show(&events[i], a.Plan))
-		}
+		part.Events = messages.showEvents(events, a.Plan)
 		size := part.SizeVT()
 		if text == nil {
 			text = make([]byte, 0, size*len(a.Page.Events)/len(events)+size/2)
@@ -56,6 +53,6 @@ func (r *readers) binaryEvents(a *call.Answer, oneTenant *bool) (text []byte, _ 
 	}
 	rest, page := *a, *a.Page
 	rest.Page, page.Events = &page, nil
-	end, err := listEventsResponse(&rest, oneTenant).MarshalVT()
+	end, err := listEventsResponse(messages, &rest, oneTenant).MarshalVT()
 	return append(text, end...), err
 }

@@ -98,14 +98,14 @@ func (f *feed) find(r call.Request) (_ *eventPage, isNew bool) {
 }
 
 // finish publishes a page. Only one that has events stays true, and is kept.
-func (f *feed) finish(p *eventPage, r *readers, given *call.Answer, oneTenant *bool) {
+func (f *feed) finish(p *eventPage, r *readers, given *call.Answer, room *call.Room, oneTenant *bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	defer close(p.ready)
 	p.err = answerError(given)
 	if p.err == nil {
 		answer := *given
-		p.response, p.to, p.events = newResponse(r, &answer, oneTenant, listEventsResponse), answer.Page.After, len(answer.Page.Events)
+		p.response, p.to, p.events = newResponse(r, &answer, room, oneTenant, listEventsResponse), answer.Page.After, len(answer.Page.Events)
 		p.hasNews = p.events > 0 || len(answer.Page.Gaps) > 0
 	}
 	if p.events < p.limit {
@@ -128,10 +128,14 @@ func (a *admission) nextEvents(ctx context.Context, r call.Request) (*eventPage,
 	party := callerOf(ctx).party
 	p, isNew := party.feed.find(r)
 	if isNew {
-		r.Limit = p.limit
+		if r.Limit = p.limit; !p.waits {
+			r.Room = rooms.get()
+		}
 		party.readers.pause()
 		s := singleOf(&r)
-		a.submit(ctx, s, func(answer *call.Answer) { party.feed.finish(p, party.readers, answer, a.oneTenant(&s.request[0])) })
+		a.submit(ctx, s, func(answer *call.Answer) {
+			party.feed.finish(p, party.readers, answer, r.Room, a.oneTenant(&s.request[0]))
+		})
 	}
 	if err := wait(ctx, p.ready); err != nil {
 		return nil, err

@@ -1,11 +1,13 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -51,25 +53,44 @@ type response struct {
 type pageMessage interface {
 	proto.Message
 	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
 }
 
 // pageOf makes the message for a page. The flag is its one_tenant.
-type pageOf[A pageMessage] func(_ *call.Answer, oneTenant *bool) A
+type pageOf[A pageMessage] func(_ *pageMessages, _ *call.Answer, oneTenant *bool) A
 
-func newResponse[A pageMessage](r *readers, answer *call.Answer, oneTenant *bool, respond pageOf[A]) *response {
-	return &response{
-		json: sync.OnceValues(func() ([]byte, error) {
+// newResponse takes over the room that was lent for the page, which may be nil. It is freed once the page is in protobuf,
+// unless JSON has been asked for by then. Any later JSON is made from the protobuf.
+func newResponse[A pageMessage](r *readers, answer *call.Answer, room *call.Room, oneTenant *bool, respond pageOf[A]) *response {
+	var taken atomic.Bool // The page's list is being read for JSON, or is gone.
+	binary := sync.OnceValues(func() (text []byte, err error) {
+		messages := pageMessageSets.get()
+		defer pageMessageSets.put(messages)
+		if _, ofEvents := any(respond).(pageOf[*v1.ListEventsResponse]); ofEvents {
+			text, err = r.binaryEvents(messages, answer, oneTenant)
+		} else {
 			r.pause()
-			return r.json(respond(answer, oneTenant))
-		}),
-		binary: sync.OnceValues(func() ([]byte, error) {
-			if _, ofEvents := any(respond).(pageOf[*v1.ListEventsResponse]); ofEvents {
-				return r.binaryEvents(answer, oneTenant)
+			text, err = respond(messages, answer, oneTenant).MarshalVT()
+		}
+		if room != nil && !taken.Swap(true) {
+			freeRoom(room)
+		}
+		return text, err
+	})
+	return &response{binary: binary, json: sync.OnceValues(func() ([]byte, error) {
+		if r.pause(); taken.Swap(true) {
+			var none A
+			m := none.ProtoReflect().New().Interface().(A)
+			text, err := binary()
+			if err = cmp.Or(err, m.UnmarshalVT(text)); err != nil {
+				return nil, err
 			}
-			r.pause()
-			return respond(answer, oneTenant).MarshalVT()
-		}),
-	}
+			return r.json(m)
+		}
+		messages := pageMessageSets.get()
+		defer pageMessageSets.put(messages)
+		return r.json(respond(messages, answer, oneTenant))
+	})}
 }
 
 // oneTenant says that a confined listing leaves out other tenants. It is nil for false, so JSON shows it only then.
@@ -133,6 +154,7 @@ func servePages[Q any, A pageMessage](a *admission, s *rpc.Server, r routes, nam
 	serveReaders(s, r, name, pageReads, func(ctx context.Context, m *Q, header http.Header) (*rpc.Encoded, error) {
 		first := newSingle(convert, m)
 		request := &first.request[0] // The first await confines it to the caller's tenant.
+		request.Room = rooms.get()
 		readers := callerOf(ctx).party.readers
 		answer, err := a.await(ctx, first)
 		for err == nil && passesForTheEnd(request, answer.Page) {
@@ -144,7 +166,7 @@ func servePages[Q any, A pageMessage](a *admission, s *rpc.Server, r routes, nam
 			return nil, err
 		}
 		time.Sleep(readers.listed(len(answer.Page.Reservations)+len(answer.Page.Events), wantsJSON(header)))
-		return newResponse(readers, answer, a.oneTenant(request), respond).encodedFor(header)
+		return newResponse(readers, answer, request.Room, a.oneTenant(request), respond).encodedFor(header)
 	})
 }
 

@@ -30,7 +30,7 @@ func TestACallAtTheLimitHoldsUpNothing(t *testing.T) {
 				}
 			})
 		}
-		answer := must(service.blockingBatch(ctx, &v1.BatchRequest{Operations: []*v1.Operation{waitingOp("r1")}}))
+		answer := &must(service.blockingBatch(ctx, &v1.BatchRequest{Operations: []*v1.Operation{waitingOp("r1")}}, nil)).response
 		if refused != 10 || answer.Results[0].GetError() == nil || time.Since(began) > 0 {
 			t.Errorf("%d of 10 calls are refused and a batch gets %v, after %v", refused, answer, time.Since(began))
 		}

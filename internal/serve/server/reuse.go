@@ -15,6 +15,7 @@ import (
 //   - Its id and owner move to the texts of its batch or single, since its answer shares those. That is recycled once
 //     the response has been encoded and Submit has returned, in either order.
 //   - A piece or a gathering is recycled at its last answer.
+//   - The room for a page is the node's until it answers, and then the response's.
 
 // pool holds values that are ready for use.
 type pool[T any] struct{ idle sync.Pool }
@@ -30,15 +31,17 @@ func (p *pool[T]) put(v *T) { p.idle.Put(v) }
 
 var (
 	// Batches are kept by the length in bits of their size, so that a small one that waits does not hold the memory of a large one.
-	batches     [batchSizes]pool[batch]
-	groups      pool[batchGroup]
-	pieces      pool[piece]
-	shownBlocks pool[shownBlock]
-	singles     pool[single]
-	gatherings  pool[gathering]
-	submissions pool[submission]
-	awaiteds    pool[awaited]
-	replies     pool[reply]
+	batches         [batchSizes]pool[batch]
+	groups          pool[batchGroup]
+	pieces          pool[piece]
+	shownBlocks     pool[shownBlock]
+	singles         pool[single]
+	gatherings      pool[gathering]
+	submissions     pool[submission]
+	awaiteds        pool[awaited]
+	rooms           pool[call.Room]
+	pageMessageSets pool[pageMessages]
+	replies         pool[reply]
 )
 
 const (
@@ -53,6 +56,11 @@ func batchesOf(operations int) *pool[batch] { return &batches[bits.Len(uint(oper
 func emptied[T any](list []T) []T {
 	clear(list)
 	return list[:0]
+}
+
+func freeRoom(r *call.Room) {
+	r.Clear()
+	rooms.put(r)
 }
 
 // keepTexts has a request's id and owner last as long as the call.

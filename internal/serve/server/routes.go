@@ -166,7 +166,7 @@ func (s connectStream) receive(into *received) error {
 		return err
 	}
 	intake.FromContext(s.ctx).AwaitStint()
-	m, err := decodeConnectBatch(s.ctx, s.RequestHeader(), text)
+	m, err := decodeConnectBatch(s.ctx, s.RequestHeader(), into.openArena(), text)
 	if err != nil {
 		return err
 	}

@@ -71,6 +71,13 @@ type received struct {
 	weight   int64
 }
 
+func (r *received) openArena() *message.Arena {
+	if r.arena == nil {
+		r.arena = message.NewArena()
+	}
+	return r.arena
+}
+
 func (r *received) take(m *v1.BatchRequest) error {
 	err := r.caller.checkBatch(m)
 	if err == nil {
@@ -84,10 +91,8 @@ type grpcStream struct{ *rpc.Stream }
 func (s grpcStream) receive(into *received) error {
 	conn := intake.FromContext(s.Context())
 	return s.Receive(gatherBytes, func(text []byte) error {
-		if conn.AwaitStint(); into.arena == nil {
-			into.arena = message.NewArena()
-		}
-		m, err := decodeBatch(into.arena, text)
+		conn.AwaitStint()
+		m, err := decodeBatch(into.openArena(), text)
 		if err != nil {
 			return err
 		}

@@ -121,7 +121,7 @@ func (d *Desk) list(r *call.Request) *call.Answer {
 		}
 	}
 	if r.Owner == "" && !r.Stranded {
-		page.Reservations = make([]call.Reservation, 0, min(limit, d.Book.Live()))
+		page.Reservations = r.Room.ForReservations(min(limit, d.Book.Live()))
 	}
 	filter := book.Filter{Tenant: r.Tenant, AllTenants: r.AllTenants, Owner: r.Owner}
 	switch {

@@ -340,7 +340,7 @@ func (r *reading) sees(text []byte, entry *book.Entry) bool {
 // show adds an event to a page that ends before a number.
 func (r *reading) show(s *stored, names *record.Names, end uint64) {
 	if r.page.Events == nil {
-		r.page.Events = make([]call.Event, 0, min(uint64(r.limit), end-s.Number))
+		r.page.Events = r.request.Room.ForEvents(int(min(uint64(r.limit), end-s.Number)))
 	}
 	r.page.Events = append(r.page.Events, call.Event{Sequence: r.history.sequence(s.Number), Kind: s.Kind, Note: s.Note, At: s.At})
 	to := &r.page.Events[len(r.page.Events)-1].Reservation
