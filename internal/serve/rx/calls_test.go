@@ -136,6 +136,20 @@ func TestAGatewayThatHasNotHeardOfASessionStillChangesAndEndsIt(t *testing.T) {
 	}
 }
 
+func TestASearchOutlastsATakeover(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		p := w.gateway().connect(proxy)
+		w.edge.become(lagging)
+		w.gateway().call()
+		w.edge.become(dropsReads)
+		update := p.Send(p.AAR(theCall, media(1, 5, 5)))
+		w.pass(time.Second)
+		w.edge.become(lagging)
+		p.awaits(diam.Success, update)
+		w.holds(5, 5)
+	})
+}
+
 func TestASearchThatIsNotSureNeverSaysGone(t *testing.T) {
 	for _, f := range []fault{dead, hung, fenced} {
 		inWorld(t, 3, func(w *world) {

@@ -305,6 +305,27 @@ func TestEitherSideLeavesOnlyOnceAllIsAnswered(t *testing.T) {
 	})
 }
 
+func TestAGatewayThatIsStoppingFindsTheCallsThatAnotherAdmits(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		g, other := w.gateway(), w.gateway()
+		w.edges[1].become(hung)
+		p := g.connect(proxy)
+		slow := p.Send(p.AAR("slow", rxpeer.Subscriber("10.1.0.7")))
+		w.pass(0)
+		go g.stop()
+		w.pass(tick)
+		other.call()
+		p.gets(diam.Success, p.AAR(theCall, media(1, 5, 5)))
+		w.holds(5, 5)
+		p.gets(diam.Success, p.STR(theCall))
+		w.holds(0, 0)
+		p.awaits(diam.UnableToComply, slow)
+		w.pass(stoppingTick)
+		w.check(p.Reply(p.hears(diam.DisconnectPeer), diam.Success))
+		p.isDropped()
+	})
+}
+
 func TestAGatewayThatIsStoppingCarriesOutEveryTermination(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		g := w.gateway()

@@ -109,20 +109,21 @@ const fakeCapacity = 10_000 // This is of each path.
 type fault int
 
 const (
-	well      fault = iota
-	dead            // It refuses connections.
-	hung            // It takes calls, and does nothing.
-	mute            // It applies changes, and never answers those.
-	lagging         // Its events do not arrive.
-	fenced          // It cannot say that an id is not live.
-	giving          // It refuses extensions.
-	cutOff          // It has no slack, and its steward has no leader.
-	oneWay          // It is mute and lagging.
-	overdrawn       // It refuses every change but a release.
-	renewing        // It refuses a new group.
-	slow            // Its answers take nearly all of a request's time.
-	deaf            // It answers reads, and changes never reach it.
-	logFull         // It answers a new group with unavailable.
+	well       fault = iota
+	dead             // It refuses connections.
+	hung             // It takes calls, and does nothing.
+	mute             // It applies changes, and never answers those.
+	lagging          // Its events do not arrive.
+	fenced           // It cannot say that an id is not live.
+	giving           // It refuses extensions.
+	cutOff           // It has no slack, and its steward has no leader.
+	oneWay           // It is mute and lagging.
+	overdrawn        // It refuses every change but a release.
+	renewing         // It refuses a new group.
+	slow             // Its answers take nearly all of a request's time.
+	deaf             // It answers reads, and changes never reach it.
+	logFull          // It answers a new group with unavailable.
+	dropsReads       // It is lagging, and a read of its events fails, as in a takeover.
 )
 
 type fakeEdge struct {
@@ -356,8 +357,11 @@ func (e *fakeEdge) List(ctx context.Context, _ *v1.ListRequest, _ ...grpc.CallOp
 
 func (e *fakeEdge) ListEvents(ctx context.Context, request *v1.ListEventsRequest, _ ...grpc.CallOption) (*v1.ListEventsResponse, error) {
 	e.fleet.calls.Add(1)
-	if _, err := e.reach(ctx); err != nil {
+	switch f, err := e.reach(ctx); {
+	case err != nil:
 		return nil, err
+	case f == dropsReads:
+		return nil, client.ErrLeadPassed
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -387,7 +391,7 @@ func (w *fakeWatch) Recv() (*v1.ListEventsResponse, error) {
 		if f == dead || w.cut != nil && w.cut.Load() {
 			return nil, errReset
 		}
-		if len(events) > 0 && f != hung && f != lagging && f != oneWay {
+		if len(events) > 0 && f != hung && f != lagging && f != oneWay && f != dropsReads {
 			w.next += len(events)
 			return &v1.ListEventsResponse{Events: events, Next: strconv.Itoa(w.next)}, nil
 		}

@@ -89,14 +89,13 @@ func (s *Server) runRound() {
 
 // readAhead returns nil once the table has every session of the edge that is sought.
 func (s *Server) readAhead(ctx context.Context, e *edge) error {
-	cursor := e.whole.Load()
-	for ; cursor == nil; cursor = e.whole.Load() {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		sleep(ctx, retryPause)
-	}
-	return s.readEvents(ctx, e, &v1.ListEventsRequest{After: *cursor}, func(event *v1.Event) bool {
+	isSought := func(event *v1.Event) bool {
 		return event.Kind == v1.Kind_KIND_ADMITTED && s.table.has(event.Reservation.GetId(), func(call *session) bool { return call.located != nil })
-	})
+	}
+	for ; ctx.Err() == nil; sleep(ctx, retryPause) {
+		if cursor := e.whole.Load(); cursor != nil && s.readEvents(ctx, e, &v1.ListEventsRequest{After: *cursor}, isSought) == nil {
+			return nil
+		}
+	}
+	return ctx.Err()
 }

@@ -115,18 +115,21 @@ func New(c Config) (*Server, error) {
 // Serve answers on a TCP listener until ctx ends. It then takes leave of its peers, whose sessions stand.
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	s.recall()
-	var writing, running sync.WaitGroup
+	var writing, following, running sync.WaitGroup
 	closed := make(chan struct{})
 	writing.Go(func() { s.notebook.run(closed) })
 	defer writing.Wait()
 	defer close(closed)
 	defer s.table.close()
+	defer following.Wait()
+	serving, served := context.WithCancel(context.WithoutCancel(ctx)) // Its last requests may be for sessions that it has yet to hear of.
+	defer served()
+	following.Go(func() { s.followFleet(serving) })
+	following.Go(func() { s.followLosses(serving) })
 	defer running.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	context.AfterFunc(ctx, func() { _ = l.Close() })
-	running.Go(func() { s.followFleet(ctx) })
-	running.Go(func() { s.followLosses(ctx) })
 	for ctx.Err() == nil {
 		switch socket, err := l.Accept(); {
 		case err == nil:
