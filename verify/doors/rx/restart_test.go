@@ -61,6 +61,29 @@ func TestADialogThatDoesNotExistKeepsNoCallBookedAfterTheProxyRestarts(t *testin
 	n.holds("")
 }
 
+// remembersUpdate lets the reply follow other requests.
+const remembersUpdate = `<recv request="UPDATE"><action><ereg regexp="Via:.*Via:[[:print:]]*" search_in="msg" assign_to="vias"/>` +
+	`<ereg regexp=".*" search_in="hdr" header="To:" assign_to="to"/><ereg regexp=".*" search_in="hdr" header="CSeq:" assign_to="cseq"/></action></recv>`
+
+func TestAStrayRequestThatFailsLateKeepsNoCallBookedAfterTheProxyRestarts(t *testing.T) {
+	fails := strings.NewReplacer("[last_Via:]", "[$vias]", "[last_To:]", "To:[$to]", "[last_CSeq:]", "CSeq:[$cseq]").Replace(replies("481 No Such Call", "", noBody))
+	stray, refresh, bye := func(n int) string { return bySecondFork(later("UPDATE", n, noBody)) }, func(n int) string { return later("UPDATE", n, noBody) + hearsOK }, later("BYE", 4, noBody)+hearsOK
+	refreshed, failed := hears("UPDATE")+replies("200 OK", "", noBody), `<recv response="481"/>`
+	for name, sides := range map[string][2]string{
+		"after the BYE":           {refresh(2) + stray(3) + bye + failed, refreshed + remembersUpdate + isHungUpOn + fails},
+		"after the first refresh": {stray(2) + refresh(3) + failed + bye, remembersUpdate + refreshed + `<pause milliseconds="300"/>` + fails + isHungUpOn},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, _, p := startProxy(t)
+			p.call(dials(home)+isConnected+pause+sides[0], picksUp(500)+sides[1])
+			p.restartInCall()
+			p.goOn()
+			p.finish()
+			n.holds("")
+		})
+	}
+}
+
 // The call needs 300 kbps of audio beside its 500 of video.
 func TestKnownIssueARestartedKamailioAddsNoRaiseToARateThatIsLeftOut(t *testing.T) {
 	n, _, p := startProxy(t)
