@@ -74,8 +74,8 @@ func (s *SoftSession) ensure(w *softWish, sequence uint64) (answer *v1.EnsureRes
 	if s.missed = atHolder && s.edge != "" && err != nil; err != nil {
 		return nil, err
 	}
-	edge := cmp.Or(header.Get(api.EdgeHeader)...)
-	if moved := s.holds() && edge != s.edge && edge != "" && s.edge != ""; !moved || renews && answer.GetAdmitted() != nil {
+	edge, passes := cmp.Or(header.Get(api.EdgeHeader)...), answer.GetAdmitted() != nil || answer.GetRejected().GetAdvisory()
+	if moved := s.holds() && edge != s.edge && edge != "" && s.edge != ""; !moved || renews && passes {
 		s.edge = edge
 		return answer, nil
 	}

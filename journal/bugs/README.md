@@ -38,6 +38,8 @@ A story is listed once, under the subject of its title.
 - [Routine changes ended sessions on `Ensure`](routine-changes-ended-soft-sessions.md)
 - [Sessions clung to a dead edge](sessions-clung-to-a-dead-edge.md)
 - [A Go client stayed with the standby](a-go-client-stayed-with-the-standby.md)
+- [A session renewed at another edge's address](a-session-renewed-at-a-strangers-address.md)
+- [A trial ended a moved subscriber's session](a-trial-ended-a-moved-session.md)
 - [Two hangs at a client's start](two-hangs-at-a-clients-start.md)
 - [A batch's search skipped the part that was in its way](a-batchs-search-skipped-the-part-in-its-way.md)
 - [A batch that stepped down was told that it did not fit](a-batch-that-stepped-down-was-called-full.md)
@@ -633,6 +635,9 @@ A story is listed once, under the subject of its title.
 - [A restarted Kamailio could not end the calls of an overfull link](kamailio-stranded-the-calls-of-an-overfull-link.md)
 - [A made-up Route booked a call as an emergency, or as another subscriber's](a-made-up-route-booked-a-call.md)
 - [A dialog that did not exist kept a call booked](a-dead-dialog-kept-a-call-booked.md)
+- [A stray request that failed late kept a call booked](a-stray-request-that-failed-late.md)
+- [A stopping gateway stopped listening to the edges](a-stopping-gateway-stopped-listening.md)
+- [A takeover ended an Rx search](a-takeover-ended-an-rx-search.md)
 - [Kamailio counts no fork that answers late](kamailio-counts-no-late-fork.md)
 - [A restarted Kamailio loses a moved subscriber's call](restarted-kamailio-loses-a-moved-call.md)
 - [Kamailio took silence for a refusal](kamailio-took-silence-for-a-refusal.md)

@@ -20,6 +20,7 @@ from .messages import Decision, EnsureRequest, EnsureResponse, HintRequest, Json
 
 _MOST_IDLE = 8
 _EDGE, _SUBSCRIBER = "Headroom-Edge", "Headroom-Subscriber"
+_JSON = {"Content-Type": "application/json"}
 _TRANSIENT = ("unavailable", "deadline_exceeded", "internal", "canceled", "unknown")
 _CODES = (
     *_TRANSIENT,
@@ -152,6 +153,15 @@ class _Address:
             connection.close()
 
 
+def _edge_led_by(address: _Address, headers: Mapping[str, str], timeout: float) -> str | None:
+    """Returns None if the node does not lead, and "" if its answer leaves the edge open."""
+    answer, _ = address.post("/headroom.v1.DirectoryService/GetLead", b"{}", headers, timeout)
+    if not int(answer.get("lead") or 0):
+        return None
+    pair = [half for half in (answer["node"], answer.get("partner")) if half]
+    return next((half["id"] for half in pair if half.get("standby") or len(pair) == 1), "")
+
+
 class Client:
     """Calls one edge, or a gateway. Threads and forked processes may share it. It follows no redirect, and uses no proxy.
 
@@ -174,15 +184,13 @@ class Client:
         self._addresses = [_Address(url, lambda: given) for url in urls]
         if not self._addresses:
             raise ValueError("give the edge's address")
-        headers = {
-            "Content-Type": "application/json",
-            _EDGE: edge,
-            _SUBSCRIBER: subscriber,
-        }
+        headers = {**_JSON, _EDGE: edge, _SUBSCRIBER: subscriber}
         self._headers = {name: value for name, value in headers.items() if value}
         self._timeout, self._leader = timeout, 0
         # One of two addresses may pass to another edge. So unless the caller names the edge, the first leader to answer does.
         self._edge = "" if edge or subscriber or len(self._addresses) == 1 else None
+        # If the caller names either, this is the edge that has answered first. Its name tells a moved address from a moved subscriber.
+        self._home = None if (edge or subscriber) and len(self._addresses) > 1 else ""
 
     @classmethod
     def from_credential(cls, addresses: str | Sequence[str], file: str | os.PathLike[str], **options: Any) -> Self:
@@ -205,6 +213,7 @@ class Client:
             except CallError as error:
                 if edge is None or error.reason != "WRONG_EDGE":
                     raise
+            edge = self._home
         headers = {name: value for name, value in self._headers.items() if name != _SUBSCRIBER}
         return self._send(method, request, headers | ({_EDGE: edge} if edge else {}), timeout)
 
@@ -224,25 +233,33 @@ class Client:
     def _post(self, address: _Address, path: str, body: bytes, headers: Mapping[str, str], timeout: float) -> tuple[Json, str]:
         if self._edge is None:
             self._learn_edge(address, timeout)
-        if not self._edge:
-            return address.post(path, body, headers, timeout)
         try:
-            return address.post(path, body, {**headers, _EDGE: self._edge}, timeout)
+            answer, edge = address.post(path, body, {**headers, _EDGE: self._edge} if self._edge else headers, timeout)
         except CallError as error:
-            if error.reason == "WRONG_EDGE":
+            if error.reason == "WRONG_EDGE" and (self._edge or self._has_passed(address, timeout)):
                 raise _UnsentError("unavailable", "UNAVAILABLE", f"an address has passed to another edge: {error}") from error
             raise
+        if self._home is None and not edge:
+            with contextlib.suppress(CallError):  # The next call asks again.
+                if (home := self._headers.get(_EDGE) or _edge_led_by(address, self._headers, timeout)) is not None:
+                    self._home = home
+        return answer, edge
 
     def _learn_edge(self, address: _Address, timeout: float) -> None:
         try:
-            answer, _ = address.post("/headroom.v1.DirectoryService/GetLead", b"{}", self._headers, timeout)
-        except CallError as error:
+            if (edge := _edge_led_by(address, self._headers, timeout)) is not None:
+                self._edge = edge
+        except CallError as error:  # The call itself will show whether any other failure matters.
             if error.transient:
                 raise _UnsentError(error.code, error.reason, str(error).removeprefix(f"{error.reason}: ")) from error
-            return  # The call itself will show whether that matters.
-        if int(answer.get("lead") or 0):
-            pair = [half for half in (answer["node"], answer.get("partner")) if half]
-            self._edge = next((half["id"] for half in pair if half.get("standby") or len(pair) == 1), "")
+
+    def _has_passed(self, address: _Address, timeout: float) -> bool:
+        try:
+            if self._home:
+                _edge_led_by(address, {**_JSON, _EDGE: self._home}, timeout)
+        except CallError as error:
+            return error.reason == "WRONG_EDGE"
+        return False
 
     def ensure(self, request: EnsureRequest) -> EnsureResponse:
         return cast(EnsureResponse, self.call("Ensure", request))

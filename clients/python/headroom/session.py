@@ -293,7 +293,8 @@ class Session:
         if not isinstance(reply, tuple):
             return reply
         answer, edge = reply
-        if not edge or self._holding_edge() in (None, "", edge) or (holding and answer.get("admitted")):
+        passes = answer.get("admitted") or (answer.get("rejected") or {}).get("advisory")
+        if not edge or self._holding_edge() in (None, "", edge) or (holding and passes):
             self._edge = edge
             return answer
         if holding:

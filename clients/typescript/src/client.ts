@@ -10,6 +10,7 @@ import type * as api from "./messages.js";
 
 const EDGE = "Headroom-Edge";
 const SUBSCRIBER = "Headroom-Subscriber";
+const JSON_TYPE = { "Content-Type": "application/json" };
 const TRANSIENT = ["unavailable", "deadline_exceeded", "internal", "canceled", "unknown"];
 const CODES = [
   ...TRANSIENT,
@@ -138,6 +139,14 @@ class Address {
   }
 }
 
+const isWrongEdge = (error: unknown): error is CallError => error instanceof CallError && error.reason === "WRONG_EDGE";
+
+/** Returns undefined if the node does not lead, and "" if its answer leaves the edge open. */
+async function edgeLedBy(address: Address, headers: Record<string, string>, timeoutMs: number): Promise<string | undefined> {
+  const { lead, node, partner } = (await address.post("/headroom.v1.DirectoryService/GetLead", "{}", headers, timeoutMs)).answer as Lead;
+  return Number(lead) ? ([node, partner].find((half) => half?.standby || !partner)?.id ?? "") : undefined;
+}
+
 /**
  * Calls one edge, or a gateway. It follows no redirect, and uses no proxy.
  *
@@ -146,10 +155,11 @@ class Address {
  */
 export class Client {
   readonly #addresses: Address[];
-  readonly #headers: Record<string, string> = { "Content-Type": "application/json" };
+  readonly #headers: Record<string, string> = { ...JSON_TYPE };
   readonly #timeoutMs: number;
   #leader = 0;
   #edge?: string; // One of two addresses may pass to another edge. So unless the caller names the edge, the first leader to answer does.
+  #home?: string; // If the caller names either, this is the edge that has answered first. Its name tells a moved address from a moved subscriber.
 
   constructor(addresses: string | string[], options: ClientOptions = {}) {
     const given = checked(options);
@@ -159,6 +169,7 @@ export class Client {
     if (options.subscriber) this.#headers[SUBSCRIBER] = options.subscriber;
     this.#timeoutMs = options.timeoutMs ?? 12_000;
     if (options.edge || options.subscriber || this.#addresses.length === 1) this.#edge = "";
+    if (this.#edge === undefined || this.#addresses.length === 1) this.#home = "";
   }
 
   /** Takes the token and the CA from a file such as the cluster's client.json, and again whenever that changes. */
@@ -180,8 +191,9 @@ export class Client {
       try {
         return await this.#send(method, request, this.#headers, timeoutMs);
       } catch (error) {
-        if (edge === undefined || !(error instanceof CallError && error.reason === "WRONG_EDGE")) throw error;
+        if (edge === undefined || !isWrongEdge(error)) throw error;
       }
+      edge = this.#home;
     }
     const headers = Object.fromEntries(Object.entries(this.#headers).filter(([name]) => name !== SUBSCRIBER));
     return this.#send(method, request, edge ? { ...headers, [EDGE]: edge } : headers, timeoutMs);
@@ -203,19 +215,28 @@ export class Client {
 
   async #post(address: Address, path: string, body: string, headers: Record<string, string>, timeoutMs: number): Promise<Reply<object>> {
     if (this.#edge === undefined) await this.#learnEdge(address, timeoutMs);
-    if (!this.#edge) return address.post(path, body, headers, timeoutMs);
+    let reply: Reply<object>;
     try {
-      return await address.post(path, body, { ...headers, [EDGE]: this.#edge }, timeoutMs);
+      reply = await address.post(path, body, this.#edge ? { ...headers, [EDGE]: this.#edge } : headers, timeoutMs);
     } catch (error) {
-      if (!(error instanceof CallError && error.reason === "WRONG_EDGE")) throw error;
+      if (!isWrongEdge(error) || !(this.#edge || (await this.#hasPassed(address, timeoutMs)))) throw error;
       throw new UnsentError("unavailable", "UNAVAILABLE", `an address has passed to another edge: ${error.message}`);
     }
+    if (this.#home === undefined && !reply.edge) {
+      const home = this.#headers[EDGE] ?? (await edgeLedBy(address, this.#headers, timeoutMs).catch(() => undefined)); // The next call asks again.
+      this.#home ??= home;
+    }
+    return reply;
+  }
+
+  async #hasPassed(address: Address, timeoutMs: number): Promise<boolean> {
+    if (!this.#home) return false;
+    return edgeLedBy(address, { ...JSON_TYPE, [EDGE]: this.#home }, timeoutMs).then(() => false, isWrongEdge);
   }
 
   async #learnEdge(address: Address, timeoutMs: number): Promise<void> {
     try {
-      const { lead, node, partner } = (await address.post("/headroom.v1.DirectoryService/GetLead", "{}", this.#headers, timeoutMs)).answer as Lead;
-      if (Number(lead)) this.#edge = [node, partner].find((half) => half?.standby || !partner)?.id ?? "";
+      this.#edge = (await edgeLedBy(address, this.#headers, timeoutMs)) ?? this.#edge;
     } catch (error) {
       if (error instanceof CallError && error.transient) throw new UnsentError(error.code, error.reason, error.message.replace(`${error.reason}: `, ""));
       // The call itself will show whether any other failure matters.

@@ -300,7 +300,8 @@ export class Session {
     const reply = await this.#ask(() => this.#client[callAt]<EnsureResponse>(at, "Ensure", request, this.#timeout));
     this.#missed = Boolean(at) && reply instanceof CallError;
     if (!reply || reply instanceof CallError) return reply;
-    if (!reply.edge || (this.#holdingEdge() || reply.edge) === reply.edge || (holding && reply.answer.admitted)) {
+    const passes = reply.answer.admitted ?? reply.answer.rejected?.advisory;
+    if (!reply.edge || (this.#holdingEdge() || reply.edge) === reply.edge || (holding && passes)) {
       this.#edge = reply.edge;
       return reply.answer;
     }

@@ -89,22 +89,39 @@ func TestASessionOutlastsAMoveOfItsSubscriber(t *testing.T) {
 
 func TestASessionFollowsItsSubscriberAwayFromAnEdgeThatHasStopped(t *testing.T) {
 	inEachScene(t, network, func(s *scene) {
-		gateway := s.StartGateway().URL
-		s.settings.Addresses, s.settings.Subscriber = []string{gateway}, "10.1.0.7"
-		b := startBox(s.t, s.language, s.settings) // It ends at another edge than the judge hears.
-		b.tune("news", 8000)
-		b.expect("trying", "news@8000")
-		s.apply(strings.Replace(network, "subscribers: [10.1.0.0/16], ", "", 1), "{id: south,", "{id: south, subscribers: [10.1.0.0/16],")
-		rig.Eventually(s.t, func() error {
-			_, err := rig.Connect(s.t, gateway, client.Options{Edge: "south", Subscriber: netip.MustParseAddr("10.1.0.7")}).Admission.List(s.t.Context(), new(v1.ListRequest))
-			return err
-		})
-		s.Do(workload.Kill, "north")
+		b := s.moveAndKill(network)
 		b.expectNothing(ttl + ttl/4)
 		_, err := s.Client("south").Get(s.t.Context(), "box")
 		rig.Check(s.t, err)
 		s.Do(workload.Restart, "north")
 	})
+}
+
+func TestAMovedSessionPlaysOnItsNewEdgesAdvice(t *testing.T) {
+	trial := "enforce: false" + strings.NewReplacer("{id: south, paths: {iptv: [core]}}", "{id: south, paths: {iptv: [thin]}}", "links:", "links:\n  - {id: thin, capacity: 1Mbps}").Replace(network)
+	inEachScene(t, trial, func(s *scene) {
+		b := s.moveAndKill(trial)
+		b.expect("news? REASON_LINK_FULL")
+		b.expectNothing(ttl)
+		s.Do(workload.Restart, "north")
+	})
+}
+
+// moveAndKill returns a box that plays through a gateway. Its subscriber has just moved from north, which has stopped, to south.
+func (s *scene) moveAndKill(topology string) *box {
+	s.t.Helper()
+	gateway := s.StartGateway().URL
+	s.settings.Addresses, s.settings.Subscriber = []string{gateway}, "10.1.0.7"
+	b := startBox(s.t, s.language, s.settings) // It ends at another edge than the judge hears.
+	b.tune("news", 8000)
+	b.expect("trying", "news@8000")
+	s.apply(strings.Replace(topology, "subscribers: [10.1.0.0/16], ", "", 1), "{id: south,", "{id: south, subscribers: [10.1.0.0/16],")
+	rig.Eventually(s.t, func() error {
+		_, err := rig.Connect(s.t, gateway, client.Options{Edge: "south", Subscriber: netip.MustParseAddr("10.1.0.7")}).Admission.List(s.t.Context(), new(v1.ListRequest))
+		return err
+	})
+	s.Do(workload.Kill, "north")
+	return b
 }
 
 // Only a gateway says which edge has answered. The judge sees a release while the box plays.

@@ -42,3 +42,18 @@ func TestAClientBooksNothingAtAnAddressThatIsAnotherEdgesNow(t *testing.T) {
 		s.Do(workload.Restart, "north")
 	})
 }
+
+// The judge sees it if the box renews at the other edge.
+func TestAClientThatNamesItsSubscriberReturnsFromAnAddressThatIsAnotherEdgesNow(t *testing.T) {
+	inEachScene(t, network, func(s *scene) {
+		s.settings.Addresses, s.settings.Subscriber = append(s.settings.Addresses, s.API("south")), "10.1.0.7"
+		s.settings.TTLMs = 2 * ttl.Milliseconds()
+		b := s.watching()
+		b.expectNothing(time.Second)
+		s.Do(workload.Kill, "north")
+		b.expectNothing(2*ttl/3 - time.Second/2) // A renewal is due by then.
+		s.Do(workload.Restart, "north")
+		b.expectNothing(2 * ttl)
+		s.holds("news@8000")
+	})
+}
