@@ -2,7 +2,11 @@
 // Package wal puts them in files, and the simulator fakes them.
 package disk
 
-import "headroom/internal/core/unit"
+import (
+	"bytes"
+
+	"headroom/internal/core/unit"
+)
 
 // Kind is what a log is for.
 type Kind uint8
@@ -62,6 +66,15 @@ type Frame struct {
 	Prompt  bool `pb:"-"` // A lazy log is synced at once after this frame.
 	Twice   bool `pb:"-"` // The frame is written twice under one sync, so that one lost write can be repaired. A second sync shows if the first is lost.
 	Reserve int  `pb:"-"` // From here on, the log is to have so much Space.Spare at least, as far as the disk allows.
+	Lent    bool `pb:"-"` // The writer uses the memory of Data again, once it has been told that the frame is saved.
+}
+
+// Kept returns a frame that may be held after it is saved.
+func (f Frame) Kept() Frame {
+	if f.Lent {
+		f.Data, f.Lent = bytes.Clone(f.Data), false
+	}
+	return f
 }
 
 // Contents is a log as found at start.

@@ -11,12 +11,12 @@ import (
 // Env queues a node's effects. No method blocks or calls back into the node.
 type Env interface {
 	// Send may lose, repeat, delay or reorder the message. A node may send to itself.
-	// Neither side modifies a message once it is sent.
+	// Neither side modifies a message once it is sent. But some are valid only during the call: see wire.Kept.
 	Send(to unit.NodeID, m wire.Message)
 
 	// Write appends a frame to a log, creating the log if need be, and owns the frame's data
-	// from then on, read-only. Node.Saved reports frames in order once they are synced. A disk
-	// that fails only delays that report. A lazy log may be synced up to a second later.
+	// from then on, read-only, unless that is Lent. Node.Saved reports frames in order once they are synced.
+	// A disk that fails only delays that report. A lazy log may be synced up to a second later.
 	Write(log disk.LogID, f disk.Frame)
 
 	// Read asks for a log's frames, including all written so far. Node.Loaded delivers them.

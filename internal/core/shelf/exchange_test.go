@@ -44,7 +44,8 @@ func (o outlet) Send(to unit.NodeID, m wire.Message) {
 	case *wire.Catalogue:
 		o.trio.longest = max(o.trio.longest, len(m.Volumes))
 	}
-	o.trio.flights = append(o.trio.flights, func() { o.trio.shelves[to].Receive(o.self, m) })
+	kept := wire.Kept(m)
+	o.trio.flights = append(o.trio.flights, func() { o.trio.shelves[to].Receive(o.self, kept) })
 }
 
 func newTrio(copyBytes int) *trio {

@@ -60,6 +60,7 @@ type Shelf struct {
 	syncedAt unit.Mono
 	keySlot  place // It has no Key until one is kept.
 
+	buffers     buffers
 	open        []*opened // The least recently used comes first.
 	reading     []place
 	tidyAt      unit.Mono
@@ -243,7 +244,7 @@ func (s *Shelf) write(p place, stored []byte) {
 	twice := p.Owner == s.c.Self && machine.TrustDisk == plan.TrustAlways && !machine.SyncsOnce()
 	s.syncedAt = s.StuckSince()
 	s.unsaved[p.slot]++
-	s.c.Env.Write(p.log(), disk.Frame{Base: true, Trim: true, Data: stored, Twice: twice})
+	s.c.Env.Write(p.log(), disk.Frame{Base: true, Trim: true, Data: stored, Twice: twice, Lent: true})
 }
 
 // Synced takes the news that so many more writes of a volume are synced.
@@ -286,17 +287,17 @@ func (s *Shelf) HasRoom(v wire.Volume, bytes int) bool {
 	return !s.rows[0].lacks(v) || bytes <= s.roomOf(s.rows[0])
 }
 
-// Put adds a volume of the node's own edge, unless there is no room. It fills in the size and the sum, and keeps the data.
+// Put adds a volume of the node's own edge, unless there is no room. It fills in the size and the sum, and copies the data.
 func (s *Shelf) Put(v wire.Volume, data []byte) {
 	r, v := s.rows[0], s.finished(v, data)
 	if s.entrusted = nil; !s.wants(r, v) {
 		if r.lacks(v) && s.BackedUp(v) {
 			s.squeeze(r)
-			s.keepOpen(label{Owner: r.owner, Volume: v}, data) // Other peers may be halfway through it.
+			s.keepOpen(label{Owner: r.owner, Volume: v}, slices.Clone(data)) // Other peers may be halfway through it.
 		}
 		return
 	}
-	s.keepOpen(s.store(r, v, data), data)
+	s.keepOpen(s.store(r, v, data))
 	for _, p := range r.peers {
 		s.c.Env.Send(p.node, s.catalogue(r, p, []wire.Volume{v}))
 	}
@@ -308,18 +309,18 @@ func (s *Shelf) finished(v wire.Volume, data []byte) wire.Volume {
 	return v
 }
 
-// store returns the volume's label. If the disk has just filled, the volume may have given way already.
-func (s *Shelf) store(r *row, v wire.Volume, data []byte) label {
+// store returns the volume's label, and a copy of its data that lasts while it is open. If the disk has just filled, the volume may have given way already.
+func (s *Shelf) store(r *row, v wire.Volume, data []byte) (label, []byte) {
 	p, replaces := r.held[beginningOf(v)]
 	if !replaces {
 		p.slot = s.takeSlot()
 	}
 	p.label = label{Owner: r.owner, Volume: v}
-	s.save(&p, data)
+	data = s.save(&p, data)
 	r.saving = append(r.saving, p)
 	s.file(p)
 	s.tidy()
-	return p.label
+	return p.label, data
 }
 
 func (s *Shelf) takeSlot() (slot uint32) {
@@ -331,10 +332,14 @@ func (s *Shelf) takeSlot() (slot uint32) {
 	return s.slots - 1
 }
 
-// save fills in a label's checksum, and writes it with some data.
-func (s *Shelf) save(p *place, data []byte) {
+// save fills in a label's checksum, and writes it with a copy of some data, which it returns.
+func (s *Shelf) save(p *place, data []byte) []byte {
 	p.Check = p.check()
-	s.write(*p, append(protowire.AppendBytes(nil, codec.Marshal(&p.label)), data...))
+	head := protowire.AppendBytes(s.takeBuffer(disk.VolumeHead+len(data)), codec.Marshal(&p.label))
+	stored := append(head, data...)
+	s.buffers.filled = append(s.buffers.filled, filled{*p, stored})
+	s.write(*p, slices.Clip(stored))
+	return stored[len(head):]
 }
 
 // Plan is the one that the shelf goes by.
@@ -355,7 +360,7 @@ func (s *Shelf) Checked(v wire.Volume) bool {
 	return p.Check != 0 && p.Volume == v
 }
 
-// Load returns a Readable volume if it is in memory. Otherwise it sends for it, unless that is being done for others.
+// Load returns a Readable volume if it is in memory, until the shelf next changes. Otherwise it sends for it, unless that is being done for others.
 func (s *Shelf) Load(v wire.Volume) (data []byte, ok bool) {
 	if !s.Has(v) {
 		return s.borrow(v)
@@ -422,6 +427,7 @@ func (s *Shelf) Advance(now unit.Mono) { s.now = now }
 func (s *Shelf) Flush() unit.Mono {
 	if s.now >= s.tidyAt {
 		s.open = slices.DeleteFunc(s.open, func(o *opened) bool { return s.now.Sub(o.usedAt) >= openFor })
+		s.tidyBuffers()
 		s.tidy()
 	}
 	wake := s.reread()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/core/disk"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -18,6 +19,10 @@ const (
 	leastPiece = 64 << 10
 	queueTime  = 25 * time.Millisecond
 	slowPiece  = 250 * time.Millisecond
+
+	// A long piece keeps the lender from its callers, and a standby from the frames that they wait for.
+	// So a node that is keeping up asks for the least, if the line is as quick as this.
+	nearby = 5 * time.Millisecond
 )
 
 // borrowPatience has the last question go out once expectFor is over. A reader may lose later events if it waits long for earlier ones.
@@ -90,7 +95,7 @@ func (s *Shelf) fetch(r *row, p *peer) unit.Mono {
 		v := p.nextOffer(r)
 		coming := func(other *peer) bool { return other.sends(v) && !other.fetching.borrowed }
 		if s.takes(r, v) && !slices.ContainsFunc(r.peers, coming) {
-			p.fetching = &transfer{volume: v, data: make([]byte, 0, v.Bytes)}
+			p.fetching = &transfer{volume: v, data: s.takeBuffer(disk.VolumeHead + v.Bytes)}
 		}
 	}
 	t := p.fetching
@@ -108,7 +113,7 @@ func (s *Shelf) fetch(r *row, p *peer) unit.Mono {
 		return s.now
 	default:
 		ask := &wire.AskPiece{Owner: r.owner, Volume: t.volume, From: len(t.data)}
-		if t.tries == 0 {
+		if t.tries == 0 && (t.borrowed || len(p.offers) > 0 || p.line.quickest > nearby) {
 			ask.Extra = p.line.extra
 		}
 		s.c.Env.Send(p.node, ask)
@@ -146,6 +151,7 @@ func (s *Shelf) hearPiece(r *row, p *peer, m *wire.Piece) {
 		s.keepOpen(label{Owner: r.owner, Volume: t.volume}, t.data)
 	case s.takes(r, t.volume):
 		s.store(r, t.volume, t.data)
+		s.giveBuffer(t.data)
 		for _, other := range r.peers {
 			if other != p { // It may never have had this one, so its lack is no sign of a full disk.
 				other.current, other.offered = false, false

@@ -108,7 +108,7 @@ func newDelayLine(by time.Duration, t *peer.Transport) *delayLine {
 // add drops the message if the line is full.
 func (l *delayLine) add(to unit.NodeID, m wire.Message) {
 	select {
-	case l.queue <- delayed{to, m, time.Now().Add(l.by)}:
+	case l.queue <- delayed{to, wire.Kept(m), time.Now().Add(l.by)}:
 	default:
 	}
 }

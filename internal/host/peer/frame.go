@@ -140,6 +140,7 @@ type inbox struct {
 	source io.Reader
 	r      *bufio.Reader // The reader is nil while it would hold nothing.
 	pieces []byte
+	last   []byte // The last call returned this body, which had pieces.
 }
 
 // readers are shared, since few of a node's connections have part of a frame waiting.
@@ -183,6 +184,10 @@ var errBadFrame = errors.New("malformed frame")
 // next reads one frame, and returns the body that it completes, if any. The body is valid
 // until the next call.
 func (in *inbox) next() ([]byte, error) {
+	if in.last != nil {
+		recycle(in.last)
+		in.last = nil
+	}
 	header, err := in.peek(headerBytes)
 	if err != nil {
 		return nil, err
@@ -200,14 +205,13 @@ func (in *inbox) next() ([]byte, error) {
 	case s == shapeWhole:
 		return frame[headerBytes:], nil
 	case s == shapeFirstPiece:
-		in.pieces = nil
+		in.pieces = (*bodyBuffers.Get().(*[]byte))[:0]
 	case in.pieces == nil || len(in.pieces)+size > maxBody:
 		return nil, errBadFrame
 	}
 	if in.pieces = append(in.pieces, frame[headerBytes:]...); s != shapeLastPiece {
 		return nil, nil
 	}
-	body := in.pieces
-	in.pieces = nil
-	return body, nil
+	in.last, in.pieces = in.pieces, nil
+	return in.last, nil
 }

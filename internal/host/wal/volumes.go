@@ -108,7 +108,7 @@ func (v *volumes) run(shared *sharedDisk) {
 
 		for _, n := range reads {
 			if u, waits := unsaved[n]; waits {
-				v.config.Loaded(volumeID(n), asVolume(u.Data, nil))
+				v.config.Loaded(volumeID(n), asVolume(u.Kept().Data, nil))
 			} else {
 				v.config.Loaded(volumeID(n), asVolume(v.fs.ReadFile(v.path(n), nil)))
 			}
@@ -184,12 +184,22 @@ func (v *volumes) replace(path string, data []byte, twice bool) error {
 	}
 	for at := 0; at < len(data) && err == nil; at += lazySyncBytes {
 		part := span{data, 0}.cut(at, at+lazySyncBytes)
-		if err = f.Save(part, span{}); err == nil && twice {
-			err = f.Save(part, span{})
+		if err = saveInSteps(f, part); err == nil && twice {
+			err = saveInSteps(f, part)
 		}
 	}
 	if err = errors.Join(err, f.Close()); err != nil {
 		return errors.Join(err, v.fs.RemoveAll(unfinished))
 	}
 	return v.fs.Rename(unfinished, path)
+}
+
+// saveInSteps lets requests have the core between the writes, each of which takes new pages of the cache.
+func saveInSteps(f file, s span) error {
+	for ; len(s.data) > fillStep; s = s.cut(s.offset+fillStep, s.end()) {
+		if err := f.Put(s.cut(0, s.offset+fillStep)); err != nil {
+			return err
+		}
+	}
+	return f.Save(s, span{})
 }

@@ -75,7 +75,7 @@ func (w *writer) readWindow(unsaved int, window disk.Window) (disk.Contents, err
 		w.index = x
 	}
 	for ; at < len(all) && size < window.Bytes; at++ {
-		frames, size = append(frames, all[at]), size+len(all[at].Data)
+		frames, size = append(frames, all[at].Kept()), size+len(all[at].Data)
 	}
 	return disk.Contents{Frames: frames}, nil
 }

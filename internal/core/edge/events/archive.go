@@ -28,6 +28,14 @@ const (
 	longestHold = time.Second
 	// A volume that has no room tries again so often.
 	roomPeriod = time.Second
+
+	// While events keep coming, so many are packed for each new one. Otherwise a volume's whole cost would fall on the requests
+	// of a few milliseconds. After a lull the rest are packed as fast as the pacer allows. See journal/hot-edge-storage.md.
+	packingPace = 2
+	lull        = 10 * time.Millisecond
+
+	// The drafts keep their tools for so long after the last event was packed.
+	toolsKeptFor = 5 * time.Second
 )
 
 // Archive is all the events that an edge keeps: the history, and before that the volumes on its shelf, which lack the renewals.
@@ -43,6 +51,9 @@ type Archive struct {
 	whole    draft
 	abridged draft  // It is filled beside the other, while that has flooders.
 	goal     uint64 // The drafts are being filled up to this event. It is zero while too few wait.
+	credit   int    // So many more may be packed before the lull.
+	lullAt   unit.Mono
+	packedAt unit.Mono
 	floods   floods
 	saving   []unsaved
 	fullAt   unit.Mono // The drafts have had no room since then. It is Never while they have.
@@ -119,11 +130,9 @@ func (a *Archive) begin(flooders wire.TenantList) {
 // Flush puts events into volumes, and returns when to call it again.
 func (a *Archive) Flush(now unit.Mono) unit.Mono {
 	h := a.history
-	a.followLog()
+	a.followLog(now)
 	a.reshelve()
-	for turn := a.pacer.Turn(); a.hasWork() && turn.Lasts(); {
-		a.step(now)
-	}
+	wake := a.pack(now)
 	a.saving = slices.DeleteFunc(a.saving, func(u unsaved) bool { return !a.shelf.Saving(u.Volume) })
 	shelved := a.whole.unshelved()
 	if len(a.saving) > 0 {
@@ -144,12 +153,31 @@ func (a *Archive) Flush(now unit.Mono) unit.Mono {
 	case lacksRoom && h.unshelvable:
 		return now.Add(roomPeriod)
 	case lacksRoom, a.Behind(now):
-		return a.patienceEnd()
+		return min(wake, a.patienceEnd())
+	}
+	return wake
+}
+
+// pack gives the drafts a turn, and returns when they want another although no event comes.
+func (a *Archive) pack(now unit.Mono) unit.Mono {
+	hurried := now >= a.lullAt || a.whole.unshelved() < a.history.wanted || a.Behind(now)
+	for turn := a.pacer.Turn(); a.hasWork(); a.credit = max(a.credit-1, 0) {
+		if !hurried && a.credit == 0 && !a.filled() {
+			return a.lullAt
+		}
+		if !turn.Lasts() {
+			return unit.Never
+		}
+		a.step(now)
+		a.packedAt = now
+	}
+	if a.credit = 0; a.goal == 0 && now.Sub(a.packedAt) >= toolsKeptFor {
+		a.whole.tools, a.abridged.tools = tools{}, tools{}
 	}
 	return unit.Never
 }
 
-func (a *Archive) followLog() {
+func (a *Archive) followLog(now unit.Mono) {
 	latest := frameEnd{a.log.Latest(), a.history.Next}
 	if last := len(a.frames) - 1; last >= 0 && a.frames[last].frame == latest.frame {
 		a.frames[last] = latest
@@ -157,6 +185,9 @@ func (a *Archive) followLog() {
 		a.frames = append(a.frames, latest)
 	}
 	for len(a.frames) > 0 && a.frames[0].frame <= a.log.Synced() {
+		if next := a.frames[0].next; next > a.synced {
+			a.credit, a.lullAt = a.credit+packingPace*int(next-a.synced), now.Add(lull)
+		}
 		a.synced = a.frames[0].next
 		a.frames = slices.Delete(a.frames, 0, 1)
 	}
@@ -276,10 +307,6 @@ func (a *Archive) put(d *draft) {
 	a.finish(d)
 	a.pacer.Spend(work.Cost(len(d.data)/100) * work.Glance)
 	a.saving = append(a.saving, unsaved{d.Volume, d.unshelved()})
-	small := len(d.data) < min(volumeBytes, a.history.Room)/smallPart
-	if small {
-		d.data = slices.Clone(d.data)
-	}
 	a.shelf.Put(d.Volume, d.data)
-	d.close(small)
+	d.close(len(d.data) < min(volumeBytes, a.history.Room)/smallPart)
 }

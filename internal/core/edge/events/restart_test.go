@@ -59,7 +59,7 @@ func (e *loneEdge) Write(log disk.LogID, f disk.Frame) {
 	if e.oldLabels && len(f.Data) > 0 {
 		f.Data = withOldLabel(f.Data)
 	}
-	e.files[log] = disk.Contents{Frames: []disk.Frame{f}}
+	e.files[log] = disk.Contents{Frames: []disk.Frame{f.Kept()}}
 	e.pending = append(e.pending, func() { e.shelf.Synced(log, 1) })
 }
 

@@ -1,6 +1,8 @@
 package events
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"headroom/internal/core/book"
@@ -25,7 +27,12 @@ type draft struct {
 	noted   book.Route // So many routes have numbers.
 	shelved uint64     // The shelf has had it up to this event, or else this is zero.
 
-	// These last from open to close.
+	tools
+}
+
+// tools is the memory that a draft needs from open to close. A busy edge keeps it for the next.
+type tools struct {
+	buffer []byte
 	routes map[*record.Names]book.Route
 	item   []byte
 	packer *packer
@@ -33,19 +40,21 @@ type draft struct {
 
 // open readies the draft for more events, which may bring it to about so many bytes.
 func (d *draft) open(bytes int) {
-	d.data, d.routes = append(make([]byte, 0, bytes), d.data...), map[*record.Names]book.Route{}
-	if d.Packed {
-		d.packer = new(packer)
+	if d.packer == nil {
+		d.routes, d.packer = map[*record.Names]book.Route{}, new(packer)
 	}
+	d.data = append(slices.Grow(d.buffer[:0], bytes), d.data...)
 }
 
 // close follows the shelving of the draft. Unless it goes on, it begins afresh.
 func (d *draft) close(goesOn bool) {
+	clear(d.routes)
+	d.buffer, d.item, *d.packer = d.data, d.item[:0], packer{fresh: d.packer.fresh[:0]}
 	if goesOn {
-		*d = draft{Volume: d.Volume, data: d.data, noted: d.noted, shelved: d.Next}
+		*d = draft{Volume: d.Volume, data: slices.Clone(d.data), noted: d.noted, shelved: d.Next, tools: d.tools}
 		return
 	}
-	*d = draft{Volume: d.Volume}
+	*d = draft{Volume: d.Volume, tools: d.tools}
 	d.First, d.Rest, d.At = d.Next, 0, 0
 }
 

@@ -1,10 +1,12 @@
 package world
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
 	"headroom/internal/core/disk"
+	"headroom/internal/core/invariant"
 )
 
 // Health is how a disk treats writes.
@@ -35,7 +37,8 @@ type log struct {
 	id      disk.LogID
 	saved   []disk.Frame
 	pending []disk.Frame
-	taken   int // how many of pending have reached the disk's cache
+	lent    [][]byte // the data of pending, in the writer's own memory
+	taken   int      // how many of pending have reached the disk's cache
 	syncing bool
 	prompt  bool // a lazy log has a frame that must be synced at once
 	round   int  // counts the lazy syncs that a prompt one has replaced
@@ -75,6 +78,7 @@ func (d *Disk) write(id disk.LogID, f disk.Frame) {
 	if d.machine.world.Forgetful {
 		f = disk.Frame{Prompt: f.Prompt}
 	}
+	l.lent, f = append(l.lent, f.Data), f.Kept()
 	if a := d.machine.world.Auditor; a != nil {
 		a.Wrote(d.machine, id, l.last(), f)
 	}
@@ -129,6 +133,10 @@ func (d *Disk) finishSync(l *log, frames int) {
 
 func (d *Disk) persist(l *log, frames int) {
 	w, held := d.machine.world, l.saved
+	for i, data := range l.lent[:frames] {
+		invariant.Check(bytes.Equal(data, l.pending[i].Data), "no frame changes before it is saved")
+	}
+	l.lent = slices.Delete(l.lent, 0, frames)
 	if !w.Forgetful {
 		l.saved = appendFrames(l.saved, l.pending[:frames])
 	}

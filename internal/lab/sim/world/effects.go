@@ -48,7 +48,7 @@ func (e effects) Send(to unit.NodeID, m wire.Message) {
 	if e.forbidden {
 		breakRest(describe(m))
 	}
-	if e.trapped(m) {
+	if m = wire.Kept(m); e.trapped(m) {
 		e.held = append(e.held, func() { e.Send(to, m) })
 		return
 	}
