@@ -92,6 +92,7 @@ func (m *member) turn(do func(*member)) {
 }
 
 func (m *member) deliver(at unit.Mono, from unit.NodeID, message wire.Message) {
+	message = wire.Kept(message)
 	m.shard.post(at, func() { m.turn(func(*member) { m.node.Receive(from, message) }) })
 }
 
@@ -103,7 +104,8 @@ func (m *member) Send(to unit.NodeID, message wire.Message) {
 	case m.id:
 		m.deliver(m.now, m.id, message)
 	case c.measured:
-		m.shard.post(m.now.Add(c.hop), func() { transport.Send(to, message) })
+		kept := wire.Kept(message)
+		m.shard.post(m.now.Add(c.hop), func() { transport.Send(to, kept) })
 	default:
 		c.members[to].deliver(m.now.Add(c.hop), m.id, message)
 	}
@@ -124,7 +126,7 @@ func (m *member) ServePeer(context.Context, unit.NodeID, []byte) ([]byte, error)
 func (m *member) Write(log disk.LogID, f disk.Frame) {
 	if m.logs != nil {
 		frames := m.logs[log].Frames
-		frames = append(frames, f)
+		frames = append(frames, f.Kept())
 		for i := len(frames) - 1; f.Trim && i >= 0; i-- {
 			if frames[i].Base {
 				frames = frames[i:]

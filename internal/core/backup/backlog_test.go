@@ -53,7 +53,7 @@ type refill struct {
 }
 
 func (r *refill) Send(to unit.NodeID, m wire.Message) {
-	l, ship := r.lines[to], m.(*wire.Ship)
+	l, ship := r.lines[to], wire.Kept(m).(*wire.Ship)
 	if l.laterDelay != nil && position(l.has) > 0 {
 		l.delay = l.laterDelay()
 	}
@@ -166,7 +166,7 @@ type heldLine struct {
 }
 
 func (l *heldLine) Send(_ unit.NodeID, m wire.Message) {
-	if ship, is := m.(*wire.Ship); is {
+	if ship, is := wire.Kept(m).(*wire.Ship); is {
 		l.ships = append(l.ships, ship)
 	}
 }

@@ -148,7 +148,7 @@ func (s *Shipper) tag(parts []wire.Part, first int) {
 		return
 	}
 	if first > 0 {
-		after = s.tail[first-1].End
+		after = s.tail.All()[first-1].End
 	}
 	for i := range parts {
 		parts[i].Proof = t.prove(after, &parts[i])

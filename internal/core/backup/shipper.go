@@ -11,6 +11,7 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
 )
 
 const (
@@ -41,13 +42,15 @@ type Shipper struct {
 	tagging tagging
 	targets []*target // These are the plan's backups, and then the outgoing ones. Only the copy of a cleared one is counted on.
 
-	tail    []wire.Part // These are the log's last frames, with no gap.
-	offsets []int       // Each frame of the tail had this many bytes appended before it.
-	total   int
-	before  unit.Mark // The log stood here before the tail's first frame.
+	tail   work.Queue[tailPart] // These are the log's last frames, with no gap.
+	total  int
+	before unit.Mark // The log stood here before the tail's first frame.
 
 	room    int           // The tail may be this much longer for a backup that is answering.
 	trimmed unit.Position // The last trim is in this frame.
+
+	sending wire.Ship   // Each shipment is made in this,
+	parts   []wire.Part // with these.
 
 	now      unit.Mono // It is the time of the last Flush.
 	hurrying bool
@@ -106,8 +109,8 @@ func NewShipper(e env.Env, self unit.NodeID, p *plan.Plan, events Events, home f
 func (s *Shipper) Begin(head unit.Mark, l List) {
 	s.begun, s.alone, s.head, s.roll, s.targets = true, false, head, roll{List: l}, nil
 	s.tagging = beginTagging(head, l.Wanted)
-	if n := len(s.tail); n > 0 && s.tail[n-1].End.Compare(head) > 0 {
-		s.head = s.tail[n-1].End
+	if n := s.tail.Len(); n > 0 && s.tail.All()[n-1].End.Compare(head) > 0 {
+		s.head = s.tail.All()[n-1].End
 	}
 	s.SetPlan(s.plan)
 }
@@ -306,7 +309,7 @@ func (s *Shipper) last() unit.Mark {
 	if !s.finished {
 		return unit.Mark{}
 	}
-	return s.tail[len(s.tail)-1].End
+	return s.tail.All()[s.tail.Len()-1].End
 }
 
 // saving reports whether the backup's disk syncs what it is given.
@@ -336,7 +339,7 @@ func (s *Shipper) Flush(now unit.Mono) unit.Mono {
 func (s *Shipper) Ship(now unit.Mono) {
 	s.now = now
 	for _, t := range s.targets {
-		if s.feeds(t) && len(s.tail) > 0 {
+		if s.feeds(t) && s.tail.Len() > 0 {
 			s.ship(now, t)
 		}
 	}
@@ -348,7 +351,7 @@ func (s *Shipper) ship(now unit.Mono, t *target) {
 	}
 	s.judgeBacklog(now, t)
 	// A backup that seems absent is sent frames too, since it may be only its receipts that are held up.
-	for t.next != 0 && !t.full && s.index(t.next) < len(s.tail) && s.inFlight(t) < t.backlog.limit() {
+	for t.next != 0 && !t.full && s.index(t.next) < s.tail.Len() && s.inFlight(t) < t.backlog.limit() {
 		bulk := s.bytesFrom(t.next) >= shipBytes || s.hurrying && s.unconfirmed(t) >= t.pace.window()/2 || s.unconfirmed(t) >= t.backlog.limit()
 		t.askAt = min(t.askAt, now.Add(confirmPeriod))
 		due := t.askAt.Sub(now) < askEarly
@@ -366,7 +369,7 @@ func (s *Shipper) resume(t *target) {
 	t.next = 0
 	pos := t.sent.In(t.sent.Run)
 	i := s.index(pos)
-	if t.sent.Incarnation == s.head.Incarnation && (i == -1 && t.sent == s.before || i >= 0 && i < len(s.tail) && t.sent == s.tail[i].End) {
+	if t.sent.Incarnation == s.head.Incarnation && (i == -1 && t.sent == s.before || i >= 0 && i < s.tail.Len() && t.sent == s.tail.All()[i].End) {
 		t.next = pos + 1
 	} else if base, trimmed := s.bestBase(); base != 0 && (s.finished && trimmed || !s.finished && !t.absent(s.now)) {
 		t.next, t.partial, t.gap = base, true, true
@@ -376,7 +379,7 @@ func (s *Shipper) resume(t *target) {
 
 // bestBase finds the incarnation's last base in the tail that a trim has followed, or else its last of all, or else zero.
 func (s *Shipper) bestBase() (base unit.Position, trimmed bool) {
-	for _, p := range slices.Backward(s.tail) {
+	for _, p := range slices.Backward(s.tail.All()) {
 		switch {
 		case !p.Frame.Base || p.End.Incarnation != s.head.Incarnation:
 		case p.Position() <= s.trimmed:
@@ -389,14 +392,15 @@ func (s *Shipper) bestBase() (base unit.Position, trimmed bool) {
 }
 
 func (s *Shipper) send(now unit.Mono, t *target, parts []wire.Part, confirm bool) {
-	s.env.Send(t.node, &wire.Ship{
+	s.sending = wire.Ship{
 		Attempt: wire.Attempt{Run: s.head.Run, N: t.attempt}, Prev: t.sent, Parts: parts, SentAt: now, Gap: t.gap, Confirm: confirm, Sync: s.finished,
 		Number: s.head.Number, Fed: t.heard && !s.finished && !s.stalled, Called: now < t.calledUntil, Overwrite: t.unreadable != nil,
-	})
+	}
+	s.env.Send(t.node, &s.sending)
 	for _, p := range parts {
 		t.sent, t.gap, t.partial = p.End, false, t.partial && !p.Frame.Trim
 	}
-	if !confirm {
+	if clear(parts); !confirm {
 		return
 	}
 	switch {

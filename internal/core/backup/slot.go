@@ -26,6 +26,7 @@ type slot struct {
 	synced       extent
 	unsaved      []unsavedFrame
 	unsavedBytes int
+	buffer       []byte // The latest of the unsaved frames lie in this, as far as they fit.
 
 	unread, rereading bool // The disk has yet to give the slot's end, and has been asked again.
 }
@@ -60,13 +61,32 @@ func (s *slot) owner() unit.NodeID { return unit.NodeID(s.log.N) }
 
 func (s *slot) empty() bool { return !s.unread && s.end == unit.Mark{} }
 
+// largestBuffer is room for what the busiest edge ships in some tens of milliseconds.
+const largestBuffer = 256 << 10
+
+// room returns an empty slice for a frame of so many bytes, which is valid until that is saved.
+func (s *slot) room(bytes int) []byte {
+	if bytes > largestBuffer {
+		return make([]byte, 0, bytes)
+	}
+	if len(s.buffer)+bytes > cap(s.buffer) {
+		s.buffer = make([]byte, 0, min(2*(cap(s.buffer)+bytes), largestBuffer))
+	}
+	from := len(s.buffer)
+	s.buffer = s.buffer[:from+bytes]
+	return s.buffer[from:from:len(s.buffer)]
+}
+
 // saved returns the seal that those frames hold.
 func (s *slot) saved(frames int) (seal unit.RunNumber) {
 	invariant.Check(frames <= len(s.unsaved), "only written frames are synced")
 	for _, f := range s.unsaved[:frames] {
 		s.synced, seal, s.unsavedBytes = f.extent, f.seal, s.unsavedBytes-f.size
 	}
-	s.unsaved = slices.Delete(s.unsaved, 0, frames)
+	if s.unsaved = slices.Delete(s.unsaved, 0, frames); len(s.unsaved) == 0 {
+		clear(s.buffer) // A use after this shows at once.
+		s.buffer = s.buffer[:0]
+	}
 	return seal
 }
 
@@ -86,16 +106,16 @@ func StoredTypes() []any { return []any{new(header), new(List)} }
 
 func (h header) extent() extent { return extent{h.End, h.Whole, h.Ahead, h.Heard} }
 
-// wrapper puts headers before frames, with one allocation for each.
+// wrapper puts headers before frames.
 type wrapper struct {
 	header  header
 	encoded []byte
 }
 
-func (w *wrapper) wrap(h header, data []byte) []byte {
+func (w *wrapper) wrap(in *slot, h header, data []byte) []byte {
 	w.header = h
 	w.encoded = codec.Append(w.encoded[:0], &w.header)
-	return append(protowire.AppendBytes(make([]byte, 0, protowire.SizeBytes(len(w.encoded))+len(data)), w.encoded), data...)
+	return append(protowire.AppendBytes(in.room(protowire.SizeBytes(len(w.encoded))+len(data)), w.encoded), data...)
 }
 
 func unwrap(stored []byte) (h header, data []byte, err error) {
@@ -116,7 +136,7 @@ func lastHeader(c disk.Contents) (h header, err error) {
 
 // Stored returns one of an edge's frames as a backup stores it, given where it ends and whether the copy is whole up to there.
 func Stored(end unit.Mark, whole bool, f disk.Frame) disk.Frame {
-	f.Data = new(wrapper).wrap(header{End: end, Whole: whole, Seal: end.Number}, f.Data)
+	f.Data = new(wrapper).wrap(new(slot), header{End: end, Whole: whole, Seal: end.Number}, f.Data)
 	return f
 }
 

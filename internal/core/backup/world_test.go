@@ -259,7 +259,7 @@ func (w *world) expectAwaited(nodes ...unit.NodeID) {
 func (h *host) Note(string, ...any) {}
 
 func (h *host) Send(to unit.NodeID, m wire.Message) {
-	w := h.world
+	w, m := h.world, wire.Kept(m)
 	if w.rng == nil {
 		w.flights = append(w.flights, flight{w.now, h.id, to, m})
 		return
@@ -276,7 +276,7 @@ func (h *host) file(log disk.LogID) *file {
 }
 
 func (h *host) Write(log disk.LogID, f disk.Frame) {
-	h.file(log).frames = append(h.file(log).frames, f)
+	h.file(log).frames = append(h.file(log).frames, f.Kept())
 	if f.Trim {
 		h.file(log).sound = 0
 	}

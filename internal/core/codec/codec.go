@@ -43,6 +43,13 @@ func Append(b []byte, v any) []byte {
 // rather than drop a field.
 func Unmarshal(b []byte, v any) error { return decoder{}.unmarshal(b, v) }
 
+// Borrow is Unmarshal for a struct that is used again. Its slices of bytes then refer to b. It must be zero,
+// but its lists may have room, which must be zero too.
+func Borrow(b []byte, v any) error {
+	value := reflect.ValueOf(v).Elem()
+	return decoder{borrow: true}.fields(b, LayoutOf(value.Type()), value)
+}
+
 // Skim is Unmarshal for a reader that only shows what it reads. It skips the fields that it does not know.
 func Skim(b []byte, v any) error { return decoder{skim: true}.unmarshal(b, v) }
 

@@ -6,12 +6,13 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
 type decoder struct {
-	skim bool
+	skim, borrow bool
 }
 
 var (
@@ -139,7 +140,10 @@ func (d decoder) setBytes(data []byte, f *Field, v reflect.Value) error {
 	case String:
 		v.SetString(string(data))
 	case Bytes:
-		v.SetBytes(bytes.Clone(data))
+		if !d.borrow {
+			data = bytes.Clone(data)
+		}
+		v.SetBytes(slices.Clip(data))
 	case ByteArray:
 		if len(data) != v.Len() {
 			return errRange

@@ -24,13 +24,6 @@ const StallAfter = 2 * time.Second
 // was paused has yet to hear that it is done.
 const stallGrace = StallAfter / 4
 
-// Frames are built end to end in blocks, so that they can be shipped to backups without copying.
-const (
-	framesPerBlock = 64
-	leastBlock     = 8 << 10
-	largestBlock   = 256 << 10
-)
-
 // ID names the edge's log.
 var ID = disk.LogID{Kind: disk.Edge}
 
@@ -44,6 +37,7 @@ const unmirrored = ^unit.Position(0)
 type Log struct {
 	env     env.Env
 	buf     []byte // These are the records of the next frame.
+	blocks  blocks
 	sealed  bool
 	reserve int
 
@@ -74,7 +68,7 @@ type waiter struct {
 
 // New continues a log that is synced up to a position.
 func New(e env.Env, end unit.Position) *Log {
-	return &Log{env: e, next: end + 1, written: end, mirror: unmirrored, saved: end}
+	return &Log{env: e, next: end + 1, written: end, mirror: unmirrored, saved: end, blocks: blocks{first: end + 1}}
 }
 
 // Spare returns an empty slice to encode a record onto. Appending that record then copies nothing.
@@ -176,19 +170,19 @@ func (l *Log) Abandon(a *call.Answer) {
 }
 
 // Write hands the pending records to the disk as one frame. The frame that it returns has the
-// following frames in its spare capacity.
+// following frames in its spare capacity, and is valid until Release.
 func (l *Log) Write(now unit.Mono, base, trim bool) disk.Frame {
 	f := disk.Frame{Base: base, Trim: trim, Data: l.buf}
 	l.buf = l.Spare()
-	if cap(l.buf) < len(f.Data) {
-		l.buf = make([]byte, 0, min(max(framesPerBlock*len(f.Data), leastBlock), largestBlock))
+	if cap(l.buf) < min(2*len(f.Data), largestBlock/2) {
+		l.buf = l.blocks.next(l.next, len(f.Data))
 	}
 	l.written, l.next = l.next, l.next+1
 	if l.freed {
 		l.freedAt, l.freed = l.written, false
 	}
 	l.flights = append(l.flights, flight{l.written, now, unit.Never})
-	l.env.Write(ID, disk.Frame{Base: base, Trim: trim, Data: slices.Clip(f.Data), Reserve: l.reserve})
+	l.env.Write(ID, disk.Frame{Base: base, Trim: trim, Data: slices.Clip(f.Data), Reserve: l.reserve, Lent: true})
 	return f
 }
 

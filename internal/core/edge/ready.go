@@ -21,6 +21,11 @@ type Ready struct {
 	messages []message // They name no position that is not synced.
 	answers  []answer  // They rest only on what is synced.
 
+	// The messages that are only lent lie here. Their frames' data lasts until a later step.
+	ships   []wire.Ship
+	mirrors []wire.Mirror
+	parts   []wire.Part
+
 	notes          env.Env
 	written, saved int  // They count the frames of this process.
 	twice          bool // The disk is trusted, so no start would notice a lost write.
@@ -70,7 +75,27 @@ func (*Ready) ReadWindow(disk.LogID, disk.Window) {
 func (*Ready) Bind() { invariant.Check(false, "only the node knows when its disk may be bound") }
 
 // Send implements env.Env.
-func (r *Ready) Send(to unit.NodeID, m wire.Message) { r.messages = append(r.messages, message{to, m}) }
+func (r *Ready) Send(to unit.NodeID, m wire.Message) {
+	switch lent := m.(type) {
+	case *wire.Ship:
+		r.ships = append(r.ships, *lent)
+		held := &r.ships[len(r.ships)-1]
+		m, held.Parts = held, r.hold(lent.Parts)
+	case *wire.Mirror:
+		r.mirrors = append(r.mirrors, *lent)
+		held := &r.mirrors[len(r.mirrors)-1]
+		m, held.Parts = held, r.hold(lent.Parts)
+	}
+	r.messages = append(r.messages, message{to, m})
+}
+
+func (r *Ready) hold(parts []wire.Part) []wire.Part {
+	if len(parts) == 0 {
+		return nil
+	}
+	r.parts = append(r.parts, parts...)
+	return slices.Clip(r.parts[len(r.parts)-len(parts):])
+}
 
 // Answer implements env.Env.
 func (r *Ready) Answer(t call.Ticket, a *call.Answer) {
@@ -115,6 +140,7 @@ func (r *Runner) Deliver() {
 	}
 	ready.marks, ready.frames, ready.read = emptied(ready.marks), emptied(ready.frames), false
 	ready.messages, ready.answers = emptied(ready.messages), emptied(ready.answers)
+	ready.ships, ready.mirrors, ready.parts = emptied(ready.ships), emptied(ready.mirrors), emptied(ready.parts)
 }
 
 // emptied returns a list to be filled again. One that a burst has made long is let go.

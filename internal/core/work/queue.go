@@ -23,6 +23,9 @@ func (q *Queue[T]) Push(thing T) {
 // First returns the first thing of a queue that is not empty.
 func (q *Queue[T]) First() T { return q.things[q.first] }
 
+// All returns the things in order. They are valid until the queue changes.
+func (q *Queue[T]) All() []T { return q.things[q.first:] }
+
 // Pop takes the first thing of a queue that is not empty.
 func (q *Queue[T]) Pop() T {
 	var none T

@@ -1,8 +1,6 @@
 package peer
 
 import (
-	"slices"
-
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -31,8 +29,12 @@ func (t *Transport) deliver(from unit.NodeID, batch []wire.Message) {
 		t.handler.Receive(from, batch)
 		return
 	}
+	kept := make([]wire.Message, len(batch))
+	for i, m := range batch {
+		kept[i] = wire.Kept(m)
+	}
 	select {
-	case t.gathered <- Arrival{from, slices.Clone(batch)}:
+	case t.gathered <- Arrival{from, kept}:
 	case <-t.ctx.Done():
 	}
 }

@@ -71,7 +71,7 @@ func (n *testNode) Receive(from unit.NodeID, batch []wire.Message) {
 		if _, hungUp := m.(*wire.HungUp); hungUp {
 			n.hangUps <- from
 		} else {
-			n.arrivals <- arrival{from, m}
+			n.arrivals <- arrival{from, wire.Kept(m)}
 		}
 	}
 }

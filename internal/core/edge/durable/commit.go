@@ -28,6 +28,7 @@ func (l *Frames) PassOn() {
 	l.ship(frames)
 	last := &l.inFlight[frames-1]
 	l.synced, l.syncedEvents, l.shipped = last.End, last.nextEvent, l.shipped-frames
+	l.Log.Release(last.oldestHeld)
 	l.inFlight = slices.Delete(l.inFlight, 0, frames)
 	l.MeasureSpace()
 }
@@ -105,12 +106,29 @@ func (l *Frames) writeFrame(now unit.Mono, compacting bool) {
 	l.Log.Reserve(l.SpaceWanted())
 	f := l.Log.Write(now, base, trim)
 	l.compaction.count(f)
-	l.inFlight = append(l.inFlight, flight{wire.Part{End: end, Frame: f}, l.Records.History.Next})
+	l.inFlight = append(l.inFlight, flight{wire.Part{End: end, Frame: f}, l.Records.History.Next, l.oldestHeld(end.In(end.Run))})
 	l.mirror(wire.Part{End: end, Frame: f})
 	if trim { // The log is shorter from here on, and what it has of a copy's size must go by that.
 		l.trimmedAt = end.In(end.Run)
 		l.MeasureSpace()
 	}
+}
+
+// oldestHeld returns the first frame whose data the disk, the backups or the standby may yet be given, or else the latest.
+func (l *Frames) oldestHeld(latest unit.Position) unit.Position {
+	oldest := latest
+	if len(l.inFlight) > 0 {
+		oldest = l.inFlight[0].Position()
+	}
+	if pos, holds := l.Shipper.Oldest(); holds {
+		oldest = min(oldest, pos)
+	}
+	if l.Mirror != nil {
+		if pos, holds := l.Mirror.Oldest(); holds {
+			oldest = min(oldest, pos)
+		}
+	}
+	return oldest
 }
 
 // unshared is the first event that the edge's other machine may go on without, or zero.

@@ -42,6 +42,7 @@ type Mirror interface {
 	Muted() bool      // The backups are to be sent nothing.
 
 	// These are as for a backup.Shipper.
+	Oldest() (_ unit.Position, holds bool)
 	NeedsBase() bool
 	NeedsTrim() bool
 	Congested() bool
@@ -68,6 +69,9 @@ type Frames struct {
 type flight struct {
 	wire.Part
 	nextEvent uint64
+
+	// Nothing held a frame before this one when the flight began, but a message that the same step had yet to let out.
+	oldestHeld unit.Position
 }
 
 // Open goes on with the log that a start has taken. Its next frame is the start record, unless the disk has that.

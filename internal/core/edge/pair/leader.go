@@ -81,6 +81,7 @@ type Leader struct {
 	provenBy unit.Position // Until both have this frame, the other machine may have taken over unknown to this one.
 
 	stream  stream
+	sending wire.Mirror   // Each message is made in this.
 	said    wire.Mirrored // This is the standby's last word. It is zero if that has fallen silent.
 	has     unit.Position // A log that was fit has synced this much.
 	filling bool          // The stream has replaced the standby's log, and has yet to come to a trim.
@@ -209,6 +210,14 @@ func (l *Leader) NeedsTrim() bool { return l.filling && l.stream.shift != 0 }
 // if they are for a backup: a standby that they outran would need a restatement of its own.
 func (l *Leader) Congested() bool {
 	return l.stream.shift != 0 && l.stream.bytes >= windowBytes && l.lagging < beatsToRefuse
+}
+
+// Oldest returns the first frame that is kept for the standby.
+func (l *Leader) Oldest() (_ unit.Position, holds bool) {
+	if len(l.stream.frames) == 0 {
+		return 0, false
+	}
+	return l.stream.frames[0].Position(), true
 }
 
 func (l *Leader) keepsUp() bool {
@@ -386,10 +395,12 @@ func (l *Leader) send(now unit.Mono) unit.Mono {
 	news := l.told.waits != log.Mirrored() || l.told.paired != l.Paired()
 	l.told.waits, l.told.paired = log.Mirrored(), l.Paired()
 	for due := beats || news; l.partner != nil && (due || l.stream.due(frames)); due = false {
-		m := &wire.Mirror{Number: l.head().Number, Waits: l.told.waits, Paired: l.told.paired, Refusals: l.untold, SentAt: now, Twice: l.c.State.Trusted}
+		m := &l.sending
+		*m = wire.Mirror{Parts: m.Parts[:0], Number: l.head().Number, Waits: l.told.waits, Paired: l.told.paired, Refusals: l.untold, SentAt: now, Twice: l.c.State.Trusted}
 		l.untold = nil
 		l.stream.fill(m, frames)
 		l.c.Env.Send(*l.partner, m)
+		clear(m.Parts)
 	}
 	if beats && (l.lagging == beatsToDrop || l.lagging == beatsToRefuse) {
 		return now

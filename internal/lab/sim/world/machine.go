@@ -225,6 +225,23 @@ func (m *Machine) step() {
 	}
 }
 
+// lend gives the process a message, and then spoils what the daemon would use again.
+func (m *Machine) lend(from unit.NodeID, message wire.Message) {
+	message = wire.Kept(message)
+	m.Process.Receive(from, message)
+	switch lent := message.(type) {
+	case *wire.Ship:
+		for _, p := range lent.Parts {
+			clear(p.Frame.Data)
+		}
+		clear(lent.Parts)
+		*lent = wire.Ship{}
+	case *wire.Piece:
+		clear(lent.Data)
+		*lent = wire.Piece{}
+	}
+}
+
 func (m *Machine) apply(in *input) {
 	w := m.world
 	switch {
@@ -232,7 +249,7 @@ func (m *Machine) apply(in *input) {
 		if w.Trace != nil {
 			w.Logf("%v <- %v %s", m, in.from, describe(in.message))
 		}
-		m.Process.Receive(in.from.ID, in.message)
+		m.lend(in.from.ID, in.message)
 		if w.Received != nil {
 			w.Received(m, in.from.ID, in.message)
 		}
