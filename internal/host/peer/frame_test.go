@@ -43,7 +43,7 @@ func TestBodiesOfOneClassArriveWholeAndInOrder(t *testing.T) {
 		_, _ = source.Read(p.body)
 		p.body[0] = byte(p.class)
 		if out.put(p) {
-			sent[p.class] = append(sent[p.class], p.body)
+			sent[p.class] = append(sent[p.class], bytes.Clone(p.body)) // The outbox owns a large one.
 		}
 		for range random.IntN(5) {
 			stream = out.take(stream)
@@ -75,7 +75,7 @@ func TestAbandonedBodyDoesNotSpoilTheNext(t *testing.T) {
 	var before, after outbox
 	before.put(parcel{class: 0, body: bytes.Repeat([]byte("a"), 3*pieceBytes)})
 	want := bytes.Repeat([]byte("b"), 2*pieceBytes)
-	after.put(parcel{class: 0, body: want})
+	after.put(parcel{class: 0, body: bytes.Clone(want)})
 	if all, _ := bodies(drain(&after, before.take(nil))); len(all) != 1 || !bytes.Equal(all[0], want) {
 		t.Errorf("got %d bodies, not just the second", len(all))
 	}
