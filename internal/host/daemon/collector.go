@@ -22,6 +22,13 @@ const (
 // one a second would set its p99. It may gather twice its live heap: see journal/stream-garbage.md.
 const busyGarbage = 16 << 20
 
+// A collection delays the requests of some 20 ms, so it stays out of the p99 only if several periods pass between two.
+// It waits for that with so much garbage at most, or half of the live heap: see journal/hot-edge-storage.md.
+const (
+	calmPeriods = 6
+	calmGarbage = 24 << 20
+)
+
 // Reservations and groups hold no pointers, but thousands of links do. A collection then takes tens of
 // milliseconds, so it waits for twice as much garbage as it must scan, up to this: see journal/slices.md.
 const scanGarbage = 40 << 20
@@ -30,7 +37,7 @@ const scanGarbage = 40 << 20
 // for 10 ms at a time. So it waits for this many times the bytes of stack that it must scan: see journal/crowds-at-the-door.md.
 const garbagePerStack = 6
 
-// paceCollector lets about a second's garbage gather between collections. Go ties that amount to the live
+// paceCollector lets at least a second's garbage gather between collections. Go ties that amount to the live
 // heap, which suits an edge at neither end. A small one would collect many times a second when busy, each time
 // delaying the requests on its one core. A large one would double a table that costs next to nothing to scan.
 // No fixed GOGC serves both: see journal/plumbing.md. If GOGC is set, it is left in charge.
@@ -79,5 +86,6 @@ func gcPercent(live, scanned, stacks, made uint64) int {
 	if made > busyGarbage {
 		made = max(made, 2*live)
 	}
+	made = max(made, min(calmPeriods*made, calmGarbage, live/2))
 	return int(100 * max(leastGarbage, min(max(made, garbagePerStack*stacks), mostGarbage), min(2*scanned, scanGarbage), live/8) / max(live, leastLive))
 }

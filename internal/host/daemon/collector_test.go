@@ -15,6 +15,7 @@ func TestTheHeapsPeakFollowsItsSizeAndItsLoad(t *testing.T) {
 	}{
 		{"an edge that has just started", 1, 1, 1, 0, 1, 16},
 		{"a stadium's edge", 24, 1, 1, 8, 32, 36},
+		{"a hot edge whose tables are growing", 50, 1, 1, 3, 65, 70},
 		{"an edge with a busy stream", 50, 1, 1, 20, 140, 160},
 		{"an edge at its top rate", 40, 1, 1, 500, 140, 200},
 		{"an edge with a million reservations", 200, 1, 1, 8, 210, 230},
