@@ -3,7 +3,9 @@ package wal
 import (
 	"errors"
 	"runtime"
+	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"headroom/internal/core/disk"
 )
@@ -60,5 +62,28 @@ func TestABusyLogMakesNoGarbageOfItsBytes(t *testing.T) {
 		if err := s.Close(); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+func TestAReadOutlastsTheFramesThatWereLent(t *testing.T) {
+	for _, log := range []disk.LogID{edgeLog, volumeID(0)} {
+		synctest.Test(t, func(t *testing.T) {
+			fs, loaded := newMemFS(1), make(chan disk.Contents, 1)
+			s, _, err := open(Config{Dir: "logs", Log: quiet, Saved: func(disk.LogID, int) {}, Loaded: func(_ disk.LogID, c disk.Contents) { loaded <- c }}, fs)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer s.Close()
+			synctest.Wait()
+			fs.fault = func(int, string) error { return syscall.EIO } // So the frame is read from memory.
+			data := []byte("frame")
+			s.Write(log, disk.Frame{Data: data, Lent: true})
+			s.Read(log)
+			c := <-loaded
+			synctest.Wait()
+			if clear(data); len(c.Frames) != 1 || string(c.Frames[0].Data) != "frame" || c.Frames[0].Lent {
+				t.Errorf("the read has %+v", c)
+			}
+		})
 	}
 }
