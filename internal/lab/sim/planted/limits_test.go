@@ -15,6 +15,8 @@ var limits = []struct {
 }{
 	{"edge/durable/compaction.go", "compactionSlice", 3},
 	{"edge/durable/compaction.go", "slackBytes", 1000},
+	{"commitlog/blocks.go", "leastBlock", 256},
+	{"commitlog/blocks.go", "largestBlock", 1024},
 	{"edge/events/history.go", "eventsPerPage", 16},
 	{"edge/events/pack.go", "blockSpan", 4},
 	{"shelf/transfer.go", "leastPiece", 300},

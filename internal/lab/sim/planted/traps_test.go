@@ -19,7 +19,7 @@ var trapBugs = []bug{
 	{"a run that the ancestry has forgotten speaks against the log", "", "",
 		"lineage/lineage.go", "heard.CompareRuns(l[0]) >= 0", "heard.CompareRuns(l[0]) >= 0 || BUG && heard.Incarnation == l[0].Incarnation"},
 	{"a backup hears of a frame before its sync", check.Panic, byChaos,
-		"edge/durable/commit.go", "l.inFlight = append(l.inFlight, flight{wire.Part{End: end, Frame: f}, l.Records.History.Next})", "if l.inFlight = append(l.inFlight, flight{wire.Part{End: end, Frame: f}, l.Records.History.Next}); BUG { l.ship(len(l.inFlight)) }"},
+		"edge/durable/commit.go", "l.inFlight = append(l.inFlight, flight{wire.Part{End: end, Frame: f}, l.Records.History.Next, l.oldestHeld(end.In(end.Run))})", "if l.inFlight = append(l.inFlight, flight{wire.Part{End: end, Frame: f}, l.Records.History.Next, l.oldestHeld(end.In(end.Run))}); BUG { l.ship(len(l.inFlight)) }"},
 	{"logs rank by their length", check.Revived, "TestATailThatWasGivenUpStaysLostThroughASecondLostDisk",
 		"backup/search.go", "if s.best == own {", "for _, b := range s.sources { if BUG && b.said != nil && s.counts(b) && b.said.Whole.In(b.said.Whole.Run) > s.best.In(s.best.Run) { s.best = b.said.Whole } }\nif BUG && own.In(own.Run) > s.best.In(s.best.Run) { s.best = own }\nif s.best == own {"},
 	{"fence end clears unconfirmed", check.Overdrawn, "TestRestoredUseBeyondTheFenceStaysUnconfirmed",
