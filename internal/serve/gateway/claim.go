@@ -4,9 +4,11 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/client"
 	"headroom/internal/core/call"
 	"headroom/internal/host/stopwatch"
 )
@@ -47,7 +49,7 @@ func (v *viewer) claim(ctx context.Context, above uint64) (*v1.Result, error) {
 
 // tryClaim is try in one call for a viewer who is new, and for one who is booked under its own id.
 func (v *viewer) tryClaim(ctx context.Context) error {
-	v.elsewhere, v.overdue = nil, nil
+	v.elsewhere, v.overdue, v.undecided = nil, nil, false
 	own, err := v.claim(ctx, 0)
 	switch standing := own.GetStanding(); {
 	case err != nil, own.GetAdmitted() != nil:
@@ -67,6 +69,14 @@ func (v *viewer) tryClaim(ctx context.Context) error {
 	case own.GetOutdated() && own.Standing == nil:
 		return v.comeBack(ctx, own.GetSequence())
 	}
+	return v.admitAfter(ctx, own)
+}
+
+// admitAfter is admit, unless the edge could not decide the claim. Another request's claim may then still have the viewer's own id.
+func (v *viewer) admitAfter(ctx context.Context, claim *v1.Result) error {
+	if v.undecided = codes.Code(claim.GetError().GetCode()) == codes.Unavailable; v.undecided {
+		return client.ResultError(claim)
+	}
 	return v.admit(ctx)
 }
 
@@ -80,8 +90,9 @@ func (v *viewer) comeBack(ctx context.Context, sequence uint64) error {
 		return rejectedError{result.GetRejected()}
 	case result.GetOutdated():
 		return errRaced
+	default:
+		return v.admitAfter(ctx, result)
 	}
-	return v.admit(ctx)
 }
 
 // anchor keeps the viewer's own id dead for a minute, before another of its series is admitted or extended. It names a revision that

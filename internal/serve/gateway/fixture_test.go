@@ -116,7 +116,7 @@ func start(t *testing.T, memory int64, urls ...string) *fixture {
 }
 
 func startWith(t *testing.T, c Config, urls ...string) *fixture {
-	d := new(v1.Directory)
+	d := &v1.Directory{ServesEnsure: true}
 	for i, url := range urls {
 		d.Nodes = append(d.Nodes, &v1.DirectoryNode{Id: fmt.Sprint("e", i), Url: url, Subscribers: []string{subscriberOf(i) + "/24"}})
 	}

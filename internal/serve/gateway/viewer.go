@@ -73,6 +73,7 @@ type viewer struct {
 	heldUntil  time.Time // That lasts at least until then, by the stopwatch.
 	elsewhere  []string  // These of its ids are live on other paths, or overdue.
 	returning  bool      // One of them has ended.
+	undecided  bool      // The edge could not say what became of its claim.
 
 	overdue *v1.Reservation // It is the viewer's own on this path, and keeps its room past its expiry, as after a blackout.
 }
@@ -114,7 +115,7 @@ func (v *viewer) keep(ctx context.Context) error {
 		case v.returning && !waited && lacksRoom(rejected.Rejection):
 			waited = true
 			time.Sleep(freedWithin) // Its own last reservation may be in the way.
-		case slices.Contains(raced, status.Code(err)) && races < mostRaces:
+		case (v.undecided || slices.Contains(raced, status.Code(err))) && races < mostRaces:
 			races++
 		case v.edge.cutShort && races < mostRaces: // The other half of the pair shows what became of the call.
 			races++

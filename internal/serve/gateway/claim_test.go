@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+	"google.golang.org/grpc/codes"
+
+	"headroom/api"
+	v1 "headroom/api/headroomv1"
+)
+
+// The viewer's own id has expired. The edge serves no Reserve, by which the gate would admit another.
+func TestAClaimThatTheEdgeCouldNotDecideIsMadeAgain(t *testing.T) {
+	const batch = v1.AdmissionService_Batch_FullMethodName
+	failed := func(code codes.Code) *v1.Result {
+		return &v1.Result{Result: &v1.Result_Error{Error: &v1.Error{Code: uint32(code)}}}
+	}
+	for name, undecided := range map[string]int32{"the first": 1, "the second": 2} {
+		t.Run(name, func(t *testing.T) {
+			var claims atomic.Int32
+			edge := http.NewServeMux()
+			edge.Handle(batch, connect.NewUnaryHandler(batch, func(_ context.Context, r *connect.Request[v1.BatchRequest]) (*connect.Response[v1.BatchResponse], error) {
+				result := &v1.Result{Result: &v1.Result_Admitted{Admitted: new(v1.Reservation)}}
+				switch claim := r.Msg.Operations[0].GetEnsure(); {
+				case claim == nil:
+					result = failed(codes.NotFound)
+				case claims.Add(1) == undecided:
+					result = failed(codes.Unavailable)
+				case claim.Sequence == 1:
+					result = &v1.Result{Outdated: new(true), Sequence: new(uint64(7))}
+				}
+				return connect.NewResponse(&v1.BatchResponse{Results: []*v1.Result{result, result}}), nil
+			}))
+			f := start(t, 0, startEdge(t, edge).URL)
+			r := must(http.NewRequestWithContext(t.Context(), http.MethodGet, f.url+"/gate?id=a&path=p&ttl=30s&kbps=8000", nil))
+			r.Header.Set(api.SubscriberHeader, subscriberOf(0))
+			answer := must(f.clients[false].Do(r))
+			if _ = answer.Body.Close(); answer.StatusCode != http.StatusNoContent {
+				t.Errorf("the viewer gets %s with %v", answer.Status, answer.Header)
+			}
+		})
+	}
+}
