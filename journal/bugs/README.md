@@ -638,6 +638,7 @@ A story is listed once, under the subject of its title.
 - [A stray request that failed late kept a call booked](a-stray-request-that-failed-late.md)
 - [A stopping gateway stopped listening to the edges](a-stopping-gateway-stopped-listening.md)
 - [A takeover ended an Rx search](a-takeover-ended-an-rx-search.md)
+- [The gate took an undecided claim for an id that had ended](the-gate-took-no-answer-for-an-ended-id.md)
 - [Kamailio counts no fork that answers late](kamailio-counts-no-late-fork.md)
 - [A restarted Kamailio loses a moved subscriber's call](restarted-kamailio-loses-a-moved-call.md)
 - [Kamailio took silence for a refusal](kamailio-took-silence-for-a-refusal.md)
