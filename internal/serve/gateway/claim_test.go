@@ -38,7 +38,10 @@ func TestAClaimThatTheEdgeCouldNotDecideIsMadeAgain(t *testing.T) {
 			f := start(t, 0, startEdge(t, edge).URL)
 			r := must(http.NewRequestWithContext(t.Context(), http.MethodGet, f.url+"/gate?id=a&path=p&ttl=30s&kbps=8000", nil))
 			r.Header.Set(api.SubscriberHeader, subscriberOf(0))
-			answer := must(f.clients[false].Do(r))
+			answer, err := f.clients[false].Do(r)
+			if err != nil {
+				t.Fatal(err)
+			}
 			if _ = answer.Body.Close(); answer.StatusCode != http.StatusNoContent {
 				t.Errorf("the viewer gets %s with %v", answer.Status, answer.Header)
 			}
