@@ -105,14 +105,14 @@ func (c *Conn) Write(b []byte) (int, error) {
 // AwaitStint comes before a short piece of work. It waits if the party has had the core for long enough.
 func (c *Conn) AwaitStint() {
 	if p := c.Party(); p.hasRivals() {
-		p.light.await(&c.listener.rounds, c.evicted)
+		p.light.await(&c.listener.rounds, p, c.evicted)
 	}
 }
 
 // Pause is AwaitStint between the pieces of a long job.
 func (c *Conn) Pause() {
 	if p := c.Party(); p.hasRivals() {
-		p.heavy.await(&c.listener.rounds, c.evicted)
+		p.heavy.await(&c.listener.rounds, p, c.evicted)
 	}
 }
 

@@ -1,6 +1,9 @@
 package intake
 
-import "log/slog"
+import (
+	"log/slog"
+	"sync/atomic"
+)
 
 // Party is the callers who count as one wherever the edge's time, memory or places are shared, such as a tenant with
 // all of its tokens and connections. Its work queues in lines of its own, and only the head of each meets the others.
@@ -17,6 +20,8 @@ type Party struct {
 
 	// A connection that always has more to say has a stint apart, so that it does not hold up its own party's others.
 	light, heavy stint
+
+	shortCalls atomic.Int64 // So many have precedence.
 }
 
 // NewParty makes a party that has a share of the pool for unfinished requests and unread responses.

@@ -17,23 +17,30 @@ const (
 	workPerNap  = 3                     // It grows by one part for so many that are not spent napping.
 )
 
-// naps holds connections back while the edge is busy, for at most a quarter of the time. The zero value has its whole budget.
+// naps holds work back for at most a part of the time. The zero value has its whole budget.
 type naps struct {
 	spent time.Duration // So much of the budget is missing.
 	last  time.Time     // That was so at this time.
 }
 
+// takeWhile holds connections back while the edge is busy, for at most a quarter of the time.
 func (n *naps) takeWhile(busy func() bool) {
-	for busy() {
-		began := time.Now()
-		n.spent, n.last = max(0, n.spent-began.Sub(n.last)/workPerNap), began
-		if n.spent >= longestNaps {
-			return
-		}
-		time.Sleep(nap)
-		n.last = time.Now()
-		n.spent += n.last.Sub(began)
+	for taken := true; taken && busy(); {
+		taken = n.spend(workPerNap, func() { time.Sleep(nap) })
 	}
+}
+
+// spend waits unless the budget is spent. That grows by one part for so many that are not spent waiting.
+func (n *naps) spend(workPerWait time.Duration, wait func()) (waited bool) {
+	began := time.Now()
+	n.spent, n.last = max(0, n.spent-began.Sub(n.last)/workPerWait), began
+	if n.spent >= longestNaps {
+		return false
+	}
+	wait()
+	n.last = time.Now()
+	n.spent += n.last.Sub(began)
+	return true
 }
 
 // awaitTurn returns once every other connection has been heard, and the answers that were due have had their chance to leave.
@@ -95,9 +102,13 @@ const stintTime = 200 * time.Microsecond
 // stint shares the core among parties. Slices alone would give each connection a turn, and so a party as many as it
 // has connections. It counts time, since bytes say little of what a call costs.
 type stint struct {
-	line  Line
-	ends  atomic.Int64 // This is a reading of sinceStart.
-	round uint64       // It was last had in this one. The line guards it.
+	line   Line
+	ends   atomic.Int64 // This is a reading of sinceStart.
+	round  uint64       // It was last had in this one. The line guards it,
+	asides naps         // and this.
+
+	waiting  atomic.Int32 // So many are in the line.
+	tooShort atomic.Int32 // So many stints in a row have left work over.
 }
 
 // rounds gives each stint once between two looks at the network. So beside a flood, whose looks
@@ -105,15 +116,18 @@ type stint struct {
 type rounds struct {
 	looks *socket.Slicer
 	begun atomic.Uint64
+	short precedence
 }
 
 func (s *stint) lasts() bool { return int64(sinceStart()) < s.ends.Load() }
 
 // await returns at once during the stint, and otherwise once the next one begins.
-func (s *stint) await(r *rounds, evicted <-chan struct{}) {
+func (s *stint) await(r *rounds, p *Party, evicted <-chan struct{}) {
 	if s.lasts() {
 		return
 	}
+	s.waiting.Add(1)
+	defer s.waiting.Add(-1)
 	if entered := s.line.enterUnless(evicted); !entered {
 		return
 	}
@@ -121,9 +135,18 @@ func (s *stint) await(r *rounds, evicted <-chan struct{}) {
 	if s.lasts() {
 		return
 	}
+	long := s == &p.heavy
+	if s.waiting.Load() > 1 || long && int64(sinceStart()-caughtUp) < s.ends.Load() {
+		s.tooShort.Store(min(s.tooShort.Load()+1, stintsBehind))
+	} else {
+		s.tooShort.Store(0)
+	}
 	if s.round == r.begun.Load() {
 		r.looks.Wait()
 		r.begun.Add(1)
+	}
+	if long || p.isBehind() {
+		s.standAside(r, p)
 	}
 	s.round = r.begun.Load()
 	s.ends.Store(int64(sinceStart() + stintTime))

@@ -40,6 +40,8 @@ func (c *contest) isOn() bool {
 	return changed != nil && time.Since(*changed) < contestedTime
 }
 
+func (a *admission) isContested() bool { return a.backend.Plan().HasTenants() && a.contest.isOn() }
+
 // ration is one party's.
 type ration struct {
 	mu     sync.Mutex
@@ -66,7 +68,7 @@ func bulkCost(m *v1.BatchRequest) time.Duration {
 
 // rest follows the submitting of a group that has some cost.
 func (a *admission) rest(ctx context.Context, cost time.Duration) {
-	if cost < longBatch*bulkTime || !a.backend.Plan().HasTenants() || !a.contest.isOn() {
+	if cost < longBatch*bulkTime || !a.isContested() {
 		return
 	}
 	if rest := callerOf(ctx).party.bulk.take(cost); rest > 0 {

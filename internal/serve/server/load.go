@@ -85,15 +85,16 @@ func refusalIfLate(op call.Op, late bool) *call.Answer {
 
 // pendingCall is a call or a batch that the node has yet to answer.
 type pendingCall struct {
-	service *admission
-	party   *party
-	conn    *intake.Conn
-	load    int64
-	counter *intake.Share // This is the party's count that includes load.
-	mayWait bool
-	decides bool // Background work makes way for it.
-	started time.Time
-	waited  bool // It was not decided at once, so its time says nothing of the edge's speed.
+	service  *admission
+	party    *party
+	conn     *intake.Conn
+	load     int64
+	counter  *intake.Share // This is the party's count that includes load.
+	mayWait  bool
+	decides  bool // Background work makes way for it.
+	precedes bool // So do other parties' backlogs.
+	started  time.Time
+	waited   bool // It was not decided at once, so its time says nothing of the edge's speed.
 
 	texts    message.Texts
 	halfFree atomic.Bool // See letGo.
@@ -120,6 +121,7 @@ func (p *pendingCall) begin(requests []call.Request) {
 	if p.decides {
 		a.background.beginDeciding()
 		a.contest.note(p.party)
+		p.precedes = p.load < callLoad+longBatch && a.isContested() && p.conn.BeginShortCall(p.party.Party)
 		p.started = p.conn.Arrived()
 	} else {
 		p.started = time.Now() // Readers wait by design, and a watch asks only once for all of its pages.
@@ -152,6 +154,7 @@ func (p *pendingCall) roomToWait() bool { return p.party.waitingLoad.Fits(p.load
 
 // setAside counts the call among those that wait, and reports whether that is news.
 func (p *pendingCall) setAside() bool {
+	p.endPrecedence()
 	if p.counter == p.party.waitingLoad || !p.roomToWait() {
 		return false
 	}
@@ -159,6 +162,13 @@ func (p *pendingCall) setAside() bool {
 	p.counter = p.party.waitingLoad
 	p.counter.Add(p.load)
 	return true
+}
+
+func (p *pendingCall) endPrecedence() {
+	if p.precedes {
+		p.precedes = false
+		p.conn.EndShortCall(p.party.Party)
+	}
 }
 
 // note counts one of the node's answers.
@@ -170,6 +180,7 @@ func (p *pendingCall) note(op call.Op, a *call.Answer) {
 
 // end follows the last answer.
 func (p *pendingCall) end() {
+	p.endPrecedence()
 	p.counter.Add(-p.load)
 	if p.decides {
 		p.service.background.endDeciding()
