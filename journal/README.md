@@ -80,6 +80,7 @@ The [bug stories](bugs/README.md) have an index of their own, and [experiments](
 - [A standby](standby.md). A second machine that keeps an edge's log in step, and takes over.
 - [Checking the standby](checking-the-standby.md). How a pair is modelled and checked, and what that found.
 - [A name is not a machine](a-name-is-not-a-machine.md). How a replaced machine is told from its successor, and ended.
+- [Holding a break up beside a twin](holding-a-break-up.md). Why the whole log is used first, whichever of two machines is to stay.
 - [Where a paired answer waits](where-a-paired-answer-waits.md). Why an edge with a standby answers more slowly.
 - [Going on alone](going-on-alone.md). An edge that reboots while it is cut off goes on admitting. **Partly superseded** by the next entry.
 - [Asking all who may know](asking-all-who-may-know.md). Every start asks the backups and the other half, and no log is erased before a whole one has replaced it.

@@ -150,10 +150,10 @@ Six of 10,000 fresh seeds failed, all as `needless-break` in a pair. None showed
 | Seed | Cause | State |
 | --- | --- | --- |
 | 270113663 | A leader that gave up a pairing named an unsynced frame to its home, and so broke after a power loss. 04d3baab had caused that. | Fixed in 66d16425 |
-| 270110503, 270115035 | A replaced half with an empty disk agreed to a start in its successor's name. The starting half had heard the successor's whole log 10 ms before. 852000295 is of this kind. | [Open](../docs/known-issues.md#a-replaced-half-that-runs-can-still-have-its-pair-fenced) |
-| 270112659, 270112787, 270113515 | A replaced half heard nothing of its successor in time, took a number, and so ended that. It then left the break to the other half. | The same entry |
+| 270110503, 270115035 | A replaced half with an empty disk agreed to a start in its successor's name. The starting half had heard the successor's whole log 10 ms before. 852000295 is of this kind. | [Fixed](holding-a-break-up.md) |
+| 270112659, 270112787, 270113515 | A replaced half heard nothing of its successor in time, took a number, and so ended that. It then left the break to the other half. | The same fix |
 
-A rule of seven lines would have had the checker excuse the last three. It was left out, since a running successor should not be evicted at all. For the empty disk, a start could refuse any half's agreement for a while after another process of that name has spoken. That is not built.
+A rule of seven lines would have had the checker excuse the last three. It was left out, since a running successor should not be evicted at all. For the empty disk, a start could refuse any half's agreement for a while after another process of that name has spoken. That has since been built.
 
 These failed on builds in between:
 

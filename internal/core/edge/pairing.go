@@ -30,6 +30,7 @@ type half struct {
 	givenUp  *unit.RunNumber // An operator has done without the other machine's log, and the next shift is to know.
 	ceded    unit.RunNumber  // The next shift is to know this too. See wire.Mirrored.
 	putBack  *unit.Time      // Likewise, until a leader has refilled the log.
+	shown    pair.Shown
 	leaving  bool
 	relieved bool // It is stopping, and the other machine has the edge.
 }
@@ -53,7 +54,7 @@ func (r *Runner) standBy(own *durable.Replayed) {
 		return
 	}
 	r.standby = pair.NewStandby(pair.StandbyConfig{
-		Machine: r.machine, Partner: partner, Shift: wire.Shift(r.rand.Uint64() | 1), Env: r.env, Clock: r.clock, Pacer: r.pacer,
+		Machine: r.machine, Partner: partner, Shift: wire.Shift(r.rand.Uint64() | 1), Env: r.env, Clock: r.clock, Pacer: r.pacer, Shown: &r.half.shown,
 		Plan: func() *plan.Plan { return r.plan }, Empty: r.pacedLog, Unsaved: r.env.unsaved, Space: r.diskSpace, Littered: r.disk.Littered,
 		Write: func(f disk.Frame) {
 			r.env.proves = true
@@ -72,7 +73,7 @@ func (r *Runner) standBy(own *durable.Replayed) {
 // endShift is for a process whose run has been opened.
 func (r *Runner) endShift() {
 	r.standby, r.half.yielded, r.half.deposed, r.half.openedAt = nil, false, false, r.clock.Mono()
-	r.half.putBack = nil
+	r.half.putBack, r.half.shown = nil, pair.Shown{}
 	r.shelf.SetStandingBy(false)
 }
 
@@ -166,11 +167,12 @@ func (r *Runner) showsTakeover(message wire.Message) bool {
 }
 
 // showsTwin reports whether the run that has overtaken this process is on another machine with its own node's id.
-// The two would supersede each other for ever.
+// The two would supersede each other for ever. But until that run has checked in, this log may be the only whole one,
+// and a machine that has none may be the newer.
 func (r *Runner) showsTwin(message wire.Message) bool {
 	switch m := message.(type) {
 	case *wire.Register:
-		return r.edge == nil && r.half.number != 0 && m.Newest.Number > r.half.number && r.isTwins(m)
+		return r.edge == nil && r.half.number != 0 && m.Newest.Number > r.half.number && r.isTwins(m) && m.Heard.Run == m.Newest.ID && len(r.state.Lineage) > 0
 	case *wire.Standing: // Home has given this run's number twice, and the other run has checked in first.
 		return !r.plan.HadStandby(r.self) && r.awaitsCheckIn() && r.edge.run().Ties(wire.Run{Number: m.Mark.Number, ID: m.Mark.Run})
 	}

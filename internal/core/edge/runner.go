@@ -43,6 +43,7 @@ type Config struct {
 
 	Space       func() disk.Space // It says what the log has of the disk. Nil means no limit.
 	PlanStalled func() bool       // It reports whether a newer plan has waited too long for the disk.
+	Came        func() unit.Time  // It says when the disk became the node's.
 }
 
 // site is what lasts as long as the process, through any number of starts.
@@ -60,6 +61,7 @@ type site struct {
 	memory      store.Memory
 	diskSpace   func() disk.Space
 	planStalled func() bool
+	came        func() unit.Time
 	heardPlan   plan.Rank // This is the newest that a peer has.
 	unwitnessed bool      // The edge is in doubt, and is the only voter of some steward.
 }
@@ -107,7 +109,7 @@ type Runner struct {
 // The function then begins the first start.
 func Replay(c Config, logs map[disk.LogID]disk.Contents) (reached unit.Time, begin func(*clock.Clock) *Runner, _ error) {
 	r := &Runner{
-		site: &site{self: c.Plan.EdgeOf(c.Self), machine: c.Self, env: &Ready{notes: c.Trail}, rand: c.Rand, pacer: c.Pacer, shelf: c.Shelf, features: c.Features, memory: store.Memory{Limit: c.Memory}, diskSpace: c.Space, planStalled: c.PlanStalled},
+		site: &site{self: c.Plan.EdgeOf(c.Self), machine: c.Self, env: &Ready{notes: c.Trail}, rand: c.Rand, pacer: c.Pacer, shelf: c.Shelf, features: c.Features, memory: store.Memory{Limit: c.Memory}, diskSpace: c.Space, planStalled: c.PlanStalled, came: c.Came},
 		plan: c.Plan, trail: c.Trail, boot: c.Boot, state: new(record.State), readAt: unit.Never,
 	}
 	r.env.twice = start.Distrust(r.plan, r.self) == ""
@@ -187,7 +189,7 @@ func (r *Runner) begin(own *durable.Replayed) {
 func (r *Runner) beginStart(own *durable.Replayed, d start.Disk) {
 	d.Secret = r.secretFor(own, d.Last)
 	r.starting = start.New(start.Config{
-		Self: r.self, Run: r.nextRun(), Machine: r.machine, Partner: r.partner(), Ground: r.ground,
+		Self: r.self, Run: r.nextRun(), Machine: r.machine, Partner: r.partner(), Ground: r.ground, Came: r.came,
 		Plan: r.plan, Env: r.env, Clock: r.clock, SilentSince: r.started, Pacer: r.pacer, Rand: r.rand, Disk: d, Own: own, Empty: r.pacedLog,
 		Write: func(f disk.Frame) {
 			if f.Trim {

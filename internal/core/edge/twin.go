@@ -78,9 +78,25 @@ func (r *Runner) AwaitTwin(d time.Duration) {
 // Supplant ends the folder for good, since such a machine runs now. A run that the edge depends on goes on until it is superseded.
 func (r *Runner) Supplant() {
 	s := r.start()
-	if unnumbered := s != nil && s.Register() == nil; !r.RunEnded() && (unnumbered || r.number() == 0 || r.CanHandOver()) {
+	if unnumbered := s != nil && s.Register() == nil; !r.RunEnded() && (unnumbered || r.number() == 0 || r.CanHandOver()) && !r.mayBeLastHolder() {
 		r.endForGood()
 	}
+}
+
+// mayBeLastHolder reports whether this is a half that neither leads nor is led, and without whose log the edge might have to break.
+func (r *Runner) mayBeLastHolder() bool {
+	_, paired := r.plan.Partner(r.machine)
+	return paired && r.edge == nil && (r.standby == nil || !r.standby.Dispensable()) && (r.starting == nil || r.starting.MayHold())
+}
+
+// Holds reports whether home counts on this machine's log now.
+func (r *Runner) Holds() bool {
+	if r.edge == nil {
+		return r.standby != nil && r.standby.Paired()
+	}
+	home, _ := homeIn(r.plan, r.self)
+	_, inTouch := r.Leader(home)
+	return inTouch && r.edge.isRegistered()
 }
 
 // TwinHearers lists the nodes through which two machines with this node's name would learn of each other. The other half

@@ -182,7 +182,7 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 	case *wire.Report:
 		n.forSteward(from, m.Group, m)
 	case *wire.TakeNumber:
-		n.forSteward(from, m.Group, m)
+		n.forSteward(from, m.Group, n.shieldSuccessor(from, m))
 	case *wire.ListBackups:
 		n.forSteward(from, m.Group, m)
 	case *wire.Pair:

@@ -26,7 +26,7 @@ func (n *Node) openRoles(c *Config, logs map[disk.LogID]disk.Contents, now unit.
 	} else {
 		reached, begin, err := edge.Replay(edge.Config{
 			Self: n.self, Plan: n.plan, Trail: n.env, Shelf: n.shelf, Boot: c.Boot, Disk: verdict, Pacer: &n.pacer, Rand: c.Rand, Features: c.Features,
-			Memory: c.Memory, Space: c.Space, PlanStalled: n.planStalled,
+			Memory: c.Memory, Space: c.Space, PlanStalled: n.planStalled, Came: func() unit.Time { return n.host.Came() },
 		}, logs)
 		if err != nil {
 			return err

@@ -16,7 +16,9 @@ const (
 	alivePeriod  = time.Second
 	oftenPeriod  = alivePeriod / 10
 	aliveHearers = 2
-	aliveFor     = 5 * alivePeriod // Older word of a twin is ignored, since that may have been stopped.
+	nextWord     = alivePeriod * 3 / 2 // A twin that runs has spoken again by then.
+	agesApart    = alivePeriod / 2     // Two clocks may have put disks that came closer together in the wrong order.
+	aliveFor     = 5 * alivePeriod     // Older word of a twin is ignored, since that may have been stopped.
 )
 
 // twins is what a node knows of the processes of others, and of its own.
@@ -32,6 +34,9 @@ func (n *Node) showAlive() unit.Mono {
 	t, now, period := &n.twins, n.clock.Mono(), alivePeriod
 	if n.host.Started() == 0 || !n.clock.Trusted() {
 		return unit.Never
+	}
+	if n.edge != nil && n.edge.Holds() {
+		n.host.Prove()
 	}
 	if n.edge != nil && n.edge.ShowsOften() {
 		period = oftenPeriod
@@ -91,6 +96,19 @@ func (n *Node) hearAlive(from unit.NodeID, m *wire.Alive) {
 	}
 }
 
+// shieldSuccessor has home refuse a number to a machine that could only break, while a newer one with its name runs.
+// Telling it so is not enough, since a message for that name may go to the newer one.
+func (n *Node) shieldSuccessor(from unit.NodeID, m *wire.TakeNumber) *wire.TakeNumber {
+	last := n.twins.heard[from]
+	if m.Came == 0 || last.Born.Sub(m.Came) <= agesApart || n.clock.Now().Sub(last.At).Abs() > nextWord {
+		return m
+	}
+	n.env.Send(from, &last)
+	refused := *m
+	refused.Ground = wire.GivesWay
+	return &refused
+}
+
 func (n *Node) isRecent(m *wire.Alive) bool { return n.clock.Now().Sub(m.At).Abs() < aliveFor }
 
 // hearTwin ends this process only for one that has run beside it. An edge waits for that word, if the twin may yet give it.
@@ -106,7 +124,7 @@ func (n *Node) hearTwin(m *wire.Alive) {
 		n.edge.Supplant()
 	default:
 		n.twins.shownAt = n.clock.Mono().Add(2 * oftenPeriod) // No such word can come sooner, and each question draws the twin's messages here.
-		n.edge.AwaitTwin(m.At.Add(alivePeriod * 3 / 2).Sub(n.clock.Earliest()))
+		n.edge.AwaitTwin(m.At.Add(nextWord).Sub(n.clock.Earliest()))
 	}
 }
 

@@ -34,6 +34,10 @@ type Hosting struct {
 	Came unit.Time `pb:"7" since:"9"`
 
 	Promised []unit.Generation `pb:"8" since:"9"` // Orders to refound the Arbiter have had these, the latest last.
+
+	// Came is that of the disk which this one is a copy of, or a guess for one that is damaged, until its edge has come to rest on it.
+	// A machine that has been replaced can look like either, and its successor's edge never does.
+	Unproven bool `pb:"9" since:"9"`
 }
 
 // Acquaintance is what a node knows of one generation of a steward.
@@ -80,7 +84,7 @@ func (h *Host) recoverHosting(c disk.Contents) error {
 			s.Born = plan.FirstFounding - 1
 		}
 		if c.Damaged { // A machine that was replaced for its failing disk must not pass for the newer one.
-			s.Came = plan.FirstFounding
+			s.Came, s.Unproven = plan.FirstFounding, true
 		}
 	}
 	h.countStart()
@@ -94,7 +98,11 @@ func (h *Host) recoverHosting(c disk.Contents) error {
 		}
 	}
 	if wentBack {
-		if s.Came = h.Came(); h.Origin != Overwritten { // That is still the same machine.
+		switch s.Came = h.Came(); {
+		case h.Origin == Overwritten: // That is still the same machine.
+		case h.Origin == Foreign && !h.node(h.Self).StewardMachine:
+			s.Unproven = true
+		default:
 			s.Came = 0
 		}
 		h.forgetAge()
@@ -130,7 +138,7 @@ func (h *Host) writeHosting() {
 		s.dirty, s.written = false, s.written+1
 		saved := s.Hosting
 		if !h.plan.Allows(plan.MendedFeatures) {
-			saved.Came, saved.Promised = 0, nil
+			saved.Came, saved.Promised, saved.Unproven = 0, nil, false
 		}
 		h.Env.Write(hostingLog, disk.Frame{Base: true, Trim: true, Data: codec.Marshal(&saved)})
 	}
@@ -149,6 +157,13 @@ func (h *Host) SetStarted(at unit.Time) {
 
 // Came is when this disk became the node's, or zero if that is not known yet.
 func (h *Host) Came() unit.Time { return cmp.Or(h.hosting.Came, h.hosting.Born) }
+
+// Prove takes the news that the node's edge rests on this disk.
+func (h *Host) Prove() {
+	if s := &h.hosting; s.Unproven {
+		s.Came, s.Unproven, s.dirty = 0, false, true
+	}
+}
 
 // forgetAge makes the disk as old as this process.
 func (h *Host) forgetAge() { h.hosting.Born, h.hosting.dirty = h.started, true }

@@ -29,6 +29,8 @@ type TakeNumber struct {
 
 	Ground Ground     `pb:"6" since:"8"`
 	End    *unit.Mark `pb:"7" since:"9"` // The log that the sender would go on from ends here. Home refuses a half if it has heard of more.
+
+	Came unit.Time `pb:"8" since:"9"` // It is the Born of the sender's Alive, if that could only break. Home refuses it beside a newer machine.
 }
 
 // Register answers a TakeNumber with all that home has committed of the edge.

@@ -23,6 +23,7 @@ type StandbyConfig struct {
 	Clock            *clock.Clock
 	Pacer            *work.Pacer
 	Plan             func() *plan.Plan
+	Shown            *Shown
 
 	Empty   func() *durable.Replayed
 	Write   func(disk.Frame)  // It appends to the edge's log.
@@ -47,6 +48,7 @@ type Standby struct {
 	followed    bool // A leader has found the log to be part of its own.
 	wrote       bool // Some of its frames are synced.
 	crowded     bool // So it was at the last beat.
+	wondered    bool // Dispensable has been called.
 
 	// The start, the operator and the host set these.
 	Starting bool            // It has a run number.
@@ -80,6 +82,8 @@ type other struct {
 	shift  wire.Shift
 	silent int  // It has said nothing for so many beats.
 	gone   bool // It has hung up, or closed its run.
+
+	wondered bool // Dispensable has been called since.
 }
 
 // overtook reports whether the leader's last word is later than a message. That counts only briefly, since a new process may have another clock.
@@ -119,6 +123,14 @@ func (s *Standby) hears() bool { return s.other.silent < beatsToTakeOver && !s.o
 // Led reports whether the other machine is heard to run the edge.
 func (s *Standby) Led() bool { return s.other.leads != nil && s.hears() }
 
+// Dispensable reports whether the edge has a leader that can do without this machine. One that is paired may have died
+// since its last word, so it must have spoken again since the question was last asked.
+func (s *Standby) Dispensable() bool {
+	spoke := s.wondered && !s.other.wondered
+	s.wondered, s.other.wondered = true, true
+	return s.Led() && (spoke || !s.Paired())
+}
+
 // Paired reports whether that one says that home lists both.
 func (s *Standby) Paired() bool {
 	return s.Led() && s.other.leads.Paired && s.other.leads.For == s.c.Shift && s.fit
@@ -133,6 +145,7 @@ func (s *Standby) Receive(message wire.Message) {
 	case *wire.Mirror:
 		s.hearLeader(m)
 	case *wire.Mirrored:
+		s.c.Shown.hear(m)
 		s.owes = s.owes || m.Shift != s.other.shift
 		if said := s.other.idles; said != nil && said.Shift == m.Shift && m.End.Compare(said.End) > 0 { // It has followed some leader since.
 			s.other.idles = nil
@@ -259,6 +272,7 @@ func (s *Standby) Flush(now unit.Mono) unit.Mono {
 	if now >= s.beatAt {
 		s.beatAt, s.other.silent, s.unled = now.Add(beat), s.other.silent+1, s.unled+1
 		s.beats++
+		s.c.Shown.beat()
 		s.crowded = s.c.Space != nil && s.log.Crowds(s.c.Space())
 		if s.otherStarts() {
 			s.unled = 0
@@ -332,8 +346,10 @@ func (s *Standby) Ground(newest unit.RunNumber) wire.Ground {
 	return wire.OnlyHolder
 }
 
-// Ceding reports whether a start has left the edge to the other machine, which is starting or may be about to.
-func (s *Standby) Ceding() bool { return s.Cedes != 0 && s.hears() && s.unled < beatsToOvertake }
+// Ceding reports whether a start has left the edge to the other machine, which still has a log, and is starting or may be about to.
+func (s *Standby) Ceding() bool {
+	return s.Cedes != 0 && s.c.Shown.endFor > 0 && s.unled < beatsToOvertake
+}
 
 // isCeded reports whether the other machine has left the edge to this one, and no run has taken a number since.
 func (s *Standby) isCeded() bool {
@@ -349,7 +365,13 @@ func (s *Standby) OtherLog() (end unit.Mark, known bool) {
 	case s.otherIdles():
 		return s.other.idles.End, true
 	}
-	return end, s.other.gone || s.GivenUp != nil
+	return end, s.GivenUp != nil
+}
+
+// OtherShown returns the end of the best log that the other machine's name has lately shown, and whether any was fit.
+// It reports whether those count, which they do not once that machine is to be done without.
+func (s *Standby) OtherShown() (end unit.Mark, fit, counts bool) {
+	return s.c.Shown.end, s.c.Shown.fit(), !s.insists()
 }
 
 func (s *Standby) insists() bool { return s.Insists || s.GivenUp != nil }
@@ -376,7 +398,7 @@ func (s *Standby) MayBreak() bool { return s.insists() || s.precedes(false) }
 
 // precedes reports whether this machine is to start, and not the other, given whether its own log is fit.
 func (s *Standby) precedes(fit bool) bool {
-	if !s.otherIdles() {
+	if !s.otherIdles() || !fit && s.c.Shown.fit() {
 		return false
 	}
 	p, theirs := s.c.Plan(), s.other.idles

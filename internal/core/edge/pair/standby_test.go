@@ -15,7 +15,7 @@ import (
 func TestAHalfsWordThatItHasNoLogLapsesOnceItShowsOne(t *testing.T) {
 	const own, others wire.Shift = 1, 3
 	log := durable.NewReplayed(store.Memory{}, func() disk.Space { return disk.Space{} })
-	s := NewStandby(StandbyConfig{Partner: 1, Shift: own, Plan: func() *plan.Plan { return new(plan.Plan) }}, log)
+	s := NewStandby(StandbyConfig{Partner: 1, Shift: own, Shown: new(Shown), Plan: func() *plan.Plan { return new(plan.Plan) }}, log)
 
 	s.Receive(&wire.Mirrored{Shift: others, Heard: own})
 	s.Receive(&wire.Mirrored{Shift: others}) // This one was sent first.

@@ -3,6 +3,7 @@ package start
 import (
 	"headroom/internal/core/edge/pair"
 	"headroom/internal/core/lineage"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -13,6 +14,7 @@ import (
 // Partner is what a start knows of the edge's other machine.
 type Partner interface {
 	OtherLog() (end unit.Mark, known bool)
+	OtherShown() (end unit.Mark, fit, counts bool)
 	Ceding() bool                   // It reports whether an earlier start has left the edge to the other, which may yet take it.
 	Outdated(newest unit.RunNumber) // It takes the news that another run has taken a number since.
 	AskAnew() (waits bool)          // It forgets the other's word from before this start's number, and reports whether a later one may yet come.
@@ -42,6 +44,22 @@ func (m *Machine) Fit() bool {
 	return len(own.Lineage) > 0 && d.judge(own, m.trusted()).Kind != view.Broke
 }
 
+// cameToBreak returns the disk's age if the start could not continue its log, and otherwise zero.
+func (m *Machine) cameToBreak() unit.Time {
+	if m.Fit() && !m.outrun {
+		return 0
+	}
+	return m.c.Came()
+}
+
+// MayHold reports whether the start could go on with all that the edge has confirmed, by home's word, or while that is on its way.
+func (m *Machine) MayHold() bool {
+	if r := m.answer; r != nil {
+		return m.Fit() && !r.Forgotten && !m.lacks(r.Heard) && r.Holders.Has(m.self, m.c.Machine)
+	}
+	return m.Fit() && m.c.Clock.Mono().Sub(m.began) < leastWait
+}
+
 // Yielded reports whether the start has ended without an outcome, for the other machine to try.
 func (m *Machine) Yielded() bool { return m.phase == yielded || m.phase == ceded }
 
@@ -59,11 +77,29 @@ func (m *Machine) weighOtherHalf(best lineage.Lineage) (better, settled bool) {
 	if m.c.Partner == nil {
 		return false, true
 	}
-	end, known := m.c.Partner.OtherLog()
+	rank := unit.Mark.Compare
 	if best.Alone() > 0 {
-		return end.CompareRuns(best.Head()) > 0, known || m.now >= m.waitUntil
+		rank = unit.Mark.CompareRuns
 	}
-	return end.Compare(best.Head()) > 0, known || m.now >= m.waitUntil
+	end, known := m.c.Partner.OtherLog()
+	shown, _, counts := m.c.Partner.OtherShown()
+	switch {
+	case rank(end, best.Head()) > 0:
+		return true, true
+	case counts && rank(shown, best.Head()) > 0 && m.plan.Allows(plan.MendedFeatures):
+		return !known, !known // The edge is not left to a machine that now answers with less.
+	}
+	return false, known || m.now >= m.waitUntil
+}
+
+// weighHolder reports whether the other machine could spare the edge a break, and whether that is settled. Home lists a name.
+// If the machine that answers to it lacks what home has heard, another with that name may have it, and gets the time to speak.
+func (m *Machine) weighHolder() (spares, settled bool) {
+	if m.c.Partner == nil || m.register == nil || !m.register.Holders.HasOther(m.self, m.c.Machine) {
+		return false, true
+	}
+	end, fit, counts := m.c.Partner.OtherShown()
+	return counts && fit, !counts || fit || end.Compare(m.register.Heard) >= 0 || m.now >= m.waitUntil
 }
 
 // AwaitsPartner reports whether home has refused a number for the other machine's sake.

@@ -62,6 +62,7 @@ type Config struct {
 	WentBack   func(why string) // It takes the news that a witness has heard past the disk.
 
 	Ground func(newest unit.RunNumber) wire.Ground // It says why this machine is the one to take a number.
+	Came   func() unit.Time                        // It says when the disk became the node's.
 
 	Machine unit.NodeID // This is Self, or its standby.
 	Partner Partner     // It is nil for an edge with one machine.
@@ -131,6 +132,7 @@ func New(c Config) *Machine {
 	if c.Partner != nil && m.out.From.Number > m.marked.Number {
 		m.marked = m.marked.At(0) // That run confirmed none of the frames that the other machine lacked when it took over.
 	}
+	m.came = m.cameToBreak
 	m.SetPlan(c.Plan)
 	m.out.AloneAt = m.waitUntil
 	m.early = map[unit.NodeID]unit.Mark{}
@@ -378,15 +380,19 @@ func (m *Machine) weigh(final bool) phase {
 	inherited := m.crossExamine(Verdict{view.ClosedLog, "a backup holds the log of a run that stopped cleanly"}, log)
 	inherits := log != own && log.Closed && !m.c.Disk.refutation().ForcesBreak() && inherited.Kind != view.Broke && (log.Lineage.Alone() == 0 || m.trusted())
 	otherIsBetter, settled := m.weighOtherHalf(log.Lineage)
-	if final = final && settled && m.now >= m.breakAt(); inherits {
+	otherSpares, heardHolder := m.weighHolder()
+	if final = final && settled && heardHolder && m.now >= m.breakAt(); inherits {
 		final = m.heardEnough()
 	}
 	if !final || !m.c.Clock.Trusted() || m.c.Unsaved() > 0 {
 		return choosing
 	}
-	if inherits {
+	switch {
+	case inherits:
 		m.out.Verdict = inherited
-	} else if otherIsBetter {
+	case otherSpares:
+		return yielded
+	case otherIsBetter:
 		return ceded
 	}
 	return m.conclude(log == own)

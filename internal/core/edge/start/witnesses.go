@@ -63,7 +63,9 @@ type witnesses struct {
 	told     unit.Mark      // Home has heard of this much, as it said with that.
 	outrun   bool           // It has heard past the disk's log, as the start knows.
 	ground   wire.Ground
-	holders  *wire.Halves // Home has last named these.
+	came     func() unit.Time // See wire.TakeNumber.
+	answer   *wire.Register   // This is home's last.
+	holders  *wire.Halves     // It has named these since the ground last changed.
 
 	// The backups of a disk that may go on alone are asked before the run has a number, since that may never come.
 	asksEarly bool
@@ -136,7 +138,7 @@ func (w *witnesses) hear(now unit.Mono, from unit.NodeID, message wire.Message, 
 	case *wire.Standing:
 		w.hearStanding(from, m, run)
 	case *wire.Register:
-		w.holders = &m.Holders
+		w.answer, w.holders = m, &m.Holders
 		w.hearRegister(now, from, m, run)
 	case *wire.Receipt:
 		w.hearEarly(from, m.Heard, m.Proof)
@@ -234,6 +236,9 @@ func (w *witnesses) lacks(heard unit.Mark) bool { return heard.Compare(w.own.Lin
 func (w *witnesses) takeNumber(at unit.NodeID, run unit.RunID) {
 	last := w.own.Witnessed.Of(w.home.Group)
 	m := &wire.TakeNumber{Group: w.home.Group, Run: run, Seen: w.seen, Ground: w.ground, Promise: last.Promise, Proof: last.PromiseProof}
+	if w.plan.Allows(plan.MendedFeatures) {
+		m.Came = w.came()
+	}
 	// Two replaced halves may agree, so neither gets a number before it knows that its log is out of date, and has asked for a twin.
 	if (w.ground == wire.OtherSilent || w.ground == wire.OtherAgrees && !w.outrun) && w.plan.Allows(plan.MendedFeatures) {
 		m.End = new(w.own.Lineage.Head())

@@ -52,7 +52,7 @@ var pairBugs = []bug{
 	{"of two halves that can only break, the shorter log does", check.WorseLog, byPairs,
 		"edge/pair/standby.go", "return cmp.Or(s.End().Compare(theirs.End), ownNodeFirst) > 0", "if BUG { return cmp.Or(theirs.End.Compare(s.End()), ownNodeFirst) > 0 }; return cmp.Or(s.End().Compare(theirs.End), ownNodeFirst) > 0"},
 	{"of two halves that can only break, the shorter log does", "", "",
-		"edge/start/start.go", "if otherIsBetter {", "if !BUG && otherIsBetter {"},
+		"edge/start/start.go", "case otherIsBetter:", "case !BUG && otherIsBetter:"},
 	{"a break does not ask a half that was left behind", check.Lost, "TestABreakTakesTheBetterLogOfAHalfThatWasLeftBehind",
 		"edge/start/partner.go", "end, known := m.c.Partner.OtherLog()", "end, known := m.c.Partner.OtherLog(); if BUG { return false, true }"},
 	{"a log that was not fit passes for proven once its refill has begun", check.Lost, "TestAnOldLogThatOutlastsARefillIsStillOld",

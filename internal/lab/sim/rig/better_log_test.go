@@ -47,6 +47,45 @@ func TestABreakTakesTheBetterLogOfAHalfThatWasLeftBehind(t *testing.T) {
 	}
 }
 
+// It has shown its log, but cannot start just now.
+func TestABreakWaitsForTheBetterLogOfAHalfThatIsRestarting(t *testing.T) {
+	for name, restart := range map[string]func(*couple){
+		"it crashes": func(c *couple) {
+			c.within(time.Second, "the empty half has a number", func() bool { return c.Check.View(c.own).Run != 0 })
+			c.Run(200 * tick)
+			c.standby.Kill()
+			c.standby.HangUp()
+			c.Net.Blocked = nil
+			c.After(1500*time.Millisecond, func() { c.StartOn(c.standby) })
+		},
+		"its stop is slow": func(c *couple) {
+			usual, until := c.Net.Blocked, c.Now()+4*time.Second
+			c.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+				if said, ok := m.(*wire.Mirrored); ok && from == c.standby.ID {
+					said.Leaving = c.Now() < until
+				}
+				return usual(from, to, m)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			couples(t, plan.TrustNever, func(c *couple) {
+				c.strikeStandbyOff()
+				c.loseDisk(c.own)
+				sealsFrom := c.Now() + 1300*time.Millisecond
+				c.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { return is[*wire.Seal](m) && c.Now() < sealsFrom }
+				c.StartOn(c.standby)
+				c.Run(time.Second)
+				c.StartOn(c.own)
+				restart(c)
+				c.Run(5 * time.Second)
+				c.pairsAgain()
+				c.hasLostNothing(1)
+			})
+		})
+	}
+}
+
 func TestAHalfThatHasCededBreaksItselfIfTheOtherFallsSilent(t *testing.T) {
 	couples(t, plan.TrustNever, func(c *couple) {
 		c.strikeStandbyOff()

@@ -7,9 +7,8 @@ import (
 	"headroom/internal/core/disk"
 )
 
-// A disk that has lost its age counts as older than any sound one but the first.
-func TestKnownIssueADamagedSuccessorGivesWayToASecondMachine(t *testing.T) {
-	knownBreach(t, network, refused, func(s *stage, damaged bool) {
+func TestADamagedSuccessorDoesNotGiveWayToASecondMachine(t *testing.T) {
+	keptEitherWay(t, network, func(s *stage, damaged bool) {
 		id := s.Others(s.leaderOf(core))[0]
 		s.succeed(id)
 		s.Run(3 * time.Second)
@@ -22,13 +21,13 @@ func TestKnownIssueADamagedSuccessorGivesWayToASecondMachine(t *testing.T) {
 		s.Run(10 * time.Second)
 		s.StartOn(old)
 		s.Run(5 * time.Second)
-		s.promise(next.Up(), refused, "the replacement has been evicted")
+		s.promise(next.Up() && !old.Up(), refused, "the replacement has been evicted")
 	})
 }
 
 // A folder whose stamp is damaged looks like this.
-func TestKnownIssueAnOldMachineThatPassesForACopyEvictsItsSuccessor(t *testing.T) {
-	knownBreach(t, network, refused, func(s *stage, copied bool) {
+func TestAnOldMachineThatPassesForACopyStaysOut(t *testing.T) {
+	keptEitherWay(t, network, func(s *stage, copied bool) {
 		old, next := s.succeed(s.Others(s.leaderOf(core))[0])
 		s.Run(3 * time.Second)
 		if copied {
@@ -36,6 +35,23 @@ func TestKnownIssueAnOldMachineThatPassesForACopyEvictsItsSuccessor(t *testing.T
 		}
 		s.StartOn(old)
 		s.Run(5 * time.Second)
-		s.promise(next.Up(), refused, "the replacement has been evicted")
+		s.promise(next.Up() && !old.Up() && s.Check.Counts.Breaks == 1, refused, "the replacement has been evicted")
+	})
+}
+
+// The copy is as old as its original only until it has served.
+func TestACopyOfAnEarlierFolderOutranksTheMachineThatItReplaces(t *testing.T) {
+	scriptOn(t, network, 2, func(s *stage) {
+		first, second := s.succeed(s.Others(s.leaderOf(core))[0])
+		s.Run(3 * time.Second)
+		second.PowerOff()
+		third := s.Replace(first.ID)
+		third.Disk.Restore(first.Disk.Image())
+		s.StartOn(third)
+		s.within(5*time.Second, "the copy serves", func() bool { return s.Check.View(third).Ready })
+		s.Run(3 * time.Second)
+		s.StartOn(second)
+		s.Run(5 * time.Second)
+		s.promise(third.Up() && !second.Up() && s.Check.Counts.Breaks == 2, refused, "the copy has been evicted")
 	})
 }

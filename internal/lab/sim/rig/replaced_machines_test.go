@@ -79,27 +79,6 @@ func TestAnOldMachineWithADamagedDiskStaysOut(t *testing.T) {
 	}
 }
 
-// This is expected to fail. The empty machine answers in the name of the half that has the whole log.
-func TestKnownIssueAWipedOldHalfLetsItsPairBreak(t *testing.T) {
-	knownBreach(t, pairedNetwork(plan.TrustNever), check.NeedlessBreak, func(s *stage, boots bool) {
-		c := coupleOn(s)
-		old := c.own
-		c.loseDisk(old)
-		c.replaceHalf(&c.own)
-		c.keep()
-		c.own.Pause()
-		c.standby.PowerOff()
-		if c.StartOn(c.standby); boots {
-			c.StartOn(old)
-			c.Net.Connect(old, c.standby)
-		}
-		c.Run(3 * time.Second)
-		c.own.Resume()
-		c.Run(5 * time.Second)
-		c.promise(c.Check.View(c.own).Ready, check.Stuck, "the half with the whole log does not go on")
-	})
-}
-
 func TestAnOldMachineThatReachesNoBackupStaysOutToo(t *testing.T) {
 	scriptOn(t, network, 2, func(s *stage) {
 		old, next := s.succeed(s.Others(s.leaderOf(core))[0])

@@ -7,6 +7,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/rig"
 )
 
@@ -76,4 +77,84 @@ func TestAStartThatHasBeenSupersededBreaksToNoEffect(t *testing.T) {
 		c.keep()
 		c.hasLostNothing(2)
 	})
+}
+
+// besideWipedHalf has an empty machine answer in the name of the half that has the whole log, which is paused for a time.
+// Its last word is still on its way when the other half starts, unless that is given time.
+func (c *couple) besideWipedHalf(boots bool, quiet, pause time.Duration) {
+	old := c.own
+	c.loseDisk(old)
+	c.replaceHalf(&c.own)
+	c.keep()
+	c.own.Pause()
+	c.Run(quiet)
+	c.standby.PowerOff()
+	if c.StartOn(c.standby); boots {
+		c.StartOn(old)
+		c.Net.Connect(old, c.standby)
+	}
+	c.Run(pause)
+	c.own.Resume()
+	c.Run(10 * time.Second)
+	c.promise(c.Serving(pairedEdge) != nil, check.Stuck, "the pair does not go on")
+	if c.Check.Violation() == nil {
+		c.hasLostNothing(0)
+	}
+}
+
+func TestAWipedOldHalfDoesNotSpeakForASuccessorThatRuns(t *testing.T) {
+	for name, times := range map[string][2]time.Duration{"it has just spoken": {0, 3 * time.Second}, "it is slow to speak": {10 * tick, 1500 * tick}} {
+		t.Run(name, func(t *testing.T) {
+			couples(t, plan.TrustNever, func(c *couple) { c.besideWipedHalf(true, times[0], times[1]) })
+		})
+	}
+}
+
+// This is expected to fail. The history is also that of a half which has died, and whose replacement has started.
+func TestKnownIssueAWipedOldHalfSpeaksForASuccessorThatIsPaused(t *testing.T) {
+	knownBreach(t, pairedNetwork(plan.TrustNever), check.NeedlessBreak, func(s *stage, boots bool) { coupleOn(s).besideWipedHalf(boots, 10*tick, 3*time.Second) })
+}
+
+// Every answer to its question goes to the successor, as when that speaks more often.
+func TestAnOldMachineThatHearsNothingOfItsSuccessorGetsNoNumber(t *testing.T) {
+	scriptOn(t, network, 3, func(s *stage) {
+		old, next := s.succeed(s.Others(s.leaderOf(core))[0])
+		s.Run(3 * time.Second)
+		mend := s.loseMessages(func(_, to unit.NodeID, m wire.Message) bool { return to == old.ID && is[*wire.Alive](m) })
+		s.StartOn(old)
+		s.Run(5 * time.Second)
+		mend()
+		s.within(5*time.Second, "the old machine exits", func() bool { return !old.Up() })
+		s.promise(next.Up() && s.Check.Counts.Breaks == 1, refused, "the replacement has been evicted")
+	})
+}
+
+// The leader is unpaired, so home numbers any start in its name. That one finds the standby's log to be better than the backups'.
+func TestALeaderThatAnEmptyTwinDeposesGoesOn(t *testing.T) {
+	for name, hidden := range map[string]bool{"they hear nothing of each other": true, "the twin passes for the newer": false} {
+		t.Run(name, func(t *testing.T) {
+			couples(t, plan.TrustNever, func(c *couple) {
+				old := c.own
+				c.loseDisk(old)
+				c.replaceHalf(&c.own)
+				c.passLead()
+				c.strikeStandbyOff()
+				c.keep()
+				c.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { return is[*wire.Ship](m) }
+				if hidden {
+					c.hideTwins()
+				}
+				mend := c.loseMessages(func(_, _ unit.NodeID, m wire.Message) bool { return is[*wire.Mirror](m) })
+				c.StartOn(c.standby)
+				c.Run(time.Second)
+				c.StartOn(old)
+				c.Net.Connect(old, c.standby)
+				c.Run(time.Second)
+				mend()
+				c.Run(10 * time.Second)
+				c.serves(5*time.Second, "the pair serves")
+				c.hasLostNothing(0)
+			})
+		})
+	}
 }
