@@ -121,22 +121,32 @@ func (b Books) reboundAll(p *plan.Plan, c charges, d plan.Detour, paths []plan.F
 		}
 		switch {
 		case is.Kbps == 0 && (d.ByProtection || edge.silent && is.Ceiling == 0 || !behind):
-		case !edge.silent && !behind && is.Kbps <= was.Kbps && was.Ceiling == 0:
+		case !edge.silent && !behind && is.Kbps <= was.Kbps && was.Ceiling == 0 && was.SharedKbps == 0:
 			left = append(left, was)
 		default:
 			left = append(left, is)
 		}
 	}
+	if (behind || edge.silent) && p.Allows(plan.MendedFeatures) {
+		plan.ShareBounds(left, func(link unit.LinkID) (unit.Kbps, bool) { // A shared bound has no ceiling, so its charge must not rise.
+			kbps, known := charge(link)
+			return kbps, known && b.hasDetour(p, d, link)
+		})
+	}
 	return left
+}
+
+// hasDetour reports whether a link's steward, whose books have been read, had the detour then.
+func (b Books) hasDetour(p *plan.Plan, d plan.Detour, link unit.LinkID) bool {
+	return b[p.Links[link].Steward].Plan >= d.Since.Version
 }
 
 // ceiling is for a charge that has just been read. Its steward goes on granting until it has the detour.
 func (b Books) ceiling(p *plan.Plan, d plan.Detour, is plan.FormerPath) unit.Kbps {
-	bound := &p.Links[is.Bound]
-	if !p.Allows(plan.MendedFeatures) || b[bound.Steward].Plan >= d.Since.Version {
+	if !p.Allows(plan.MendedFeatures) || b.hasDetour(p, d, is.Bound) {
 		return 0
 	}
-	return max(is.Ceiling, bound.Capacity)
+	return max(is.Ceiling, p.Links[is.Bound].Capacity)
 }
 
 // Pressing reports whether a charge that may have risen is that of an edge which has not heard of its detour.
@@ -207,7 +217,8 @@ func SettleDetours(old *plan.Plan, books Books) *plan.Plan {
 		slices.SortStableFunc(next.Detours, func(a, b plan.Detour) int { return cmp.Compare(a.Node, b.Node) })
 	})
 	samePath := func(a, b plan.FormerPath) bool {
-		return a.Name == b.Name && a.Bound == b.Bound && a.Kbps == b.Kbps && a.Ceiling == b.Ceiling && slices.Equal(a.Links, b.Links)
+		return a.Name == b.Name && a.Bound == b.Bound && a.Kbps == b.Kbps && a.Ceiling == b.Ceiling && slices.Equal(a.Links, b.Links) &&
+			a.Shared == b.Shared && a.SharedKbps == b.SharedKbps
 	}
 	same := func(a, b plan.Detour) bool {
 		return a.Node == b.Node && a.Since == b.Since && slices.EqualFunc(a.Paths, b.Paths, samePath)

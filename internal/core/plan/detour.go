@@ -32,6 +32,10 @@ type FormerPath struct {
 
 	// Ceiling is what the charge may have risen to, since it was read before Bound's steward had the detour. It is zero once it was read after that.
 	Ceiling unit.Kbps `pb:"5" since:"9" json:",omitempty"`
+
+	// Shared is another of its links, which other former routes cross too. Those together have no more than SharedKbps, unless that is zero.
+	Shared     unit.LinkID `pb:"6" since:"9" json:",omitempty"`
+	SharedKbps unit.Kbps   `pb:"7" since:"9" json:",omitempty"`
 }
 
 // Declaration is a copy of a steward's wire.LinkState. At is zero if the link has had none.
@@ -48,7 +52,8 @@ func (p *Plan) SettlesDetours() bool { return p.HasInventory() || p.KeepsDetours
 // detoursClosed reports whether the detours are in order, and refer only to what the plan lists.
 func (p *Plan) detoursClosed() bool {
 	unlisted := func(was FormerPath) bool {
-		return !slices.Contains(was.Links, was.Bound) || int(slices.Max(was.Links)) >= len(p.Links) || was.Kbps < 0 || was.Ceiling < 0
+		return !slices.Contains(was.Links, was.Bound) || int(slices.Max(was.Links)) >= len(p.Links) || was.Kbps < 0 || was.Ceiling < 0 ||
+			was.SharedKbps < 0 || was.SharedKbps > 0 && !slices.Contains(was.Links, was.Shared)
 	}
 	return slices.IsSortedFunc(p.Detours, func(a, b Detour) int { return cmp.Compare(a.Node, b.Node) }) &&
 		!slices.ContainsFunc(p.Detours, func(d Detour) bool { return int(d.Node) >= len(p.Nodes) || slices.ContainsFunc(d.Paths, unlisted) })
@@ -110,27 +115,47 @@ func (p *Plan) uncounted(node unit.NodeID, settled Rank, charge func(FormerPath)
 			sum.add(d.Paths, func(path *Path) []unit.LinkID { return d.routeOf(p, path) })
 		}
 	}
-	return sum.most
+	return sum.most()
 }
 
 // Spill is Uncounted for some former routes, where the links' states are known.
 func (p *Plan) Spill(node unit.NodeID, former []FormerPath, down func(unit.LinkID) bool) map[unit.LinkID]unit.Kbps {
 	sum := newSpill(p, node, FormerPath.copied)
 	sum.add(former, func(path *Path) []unit.LinkID { return path.Current(down) })
-	return sum.most
+	return sum.most()
 }
 
-// spill adds up what an edge's former routes send over other links.
+// spill adds up what an edge's former routes send over other links. It does so by their own bounds, and by those that they share.
+// Either sum is enough, and each can be many times the other.
 type spill struct {
-	plan    *Plan
-	paths   []Path
-	charge  func(FormerPath) unit.Kbps
-	most    map[unit.LinkID]unit.Kbps
-	counted map[[2]unit.LinkID]unit.Kbps // Paths with the same bound share that one charge.
+	plan        *Plan
+	paths       []Path
+	charge      func(FormerPath) unit.Kbps
+	own, shared boundSums
+}
+
+// boundSums has a sum for each link. Paths with the same bound share that one charge.
+type boundSums struct {
+	sums    map[unit.LinkID]unit.Kbps
+	counted map[[2]unit.LinkID]unit.Kbps
+}
+
+func (b boundSums) add(link, bound unit.LinkID, kbps unit.Kbps) {
+	if pair := [2]unit.LinkID{link, bound}; kbps > b.counted[pair] {
+		b.sums[link], b.counted[pair] = b.sums[link]+kbps-b.counted[pair], kbps
+	}
 }
 
 func newSpill(p *Plan, node unit.NodeID, charge func(FormerPath) unit.Kbps) spill {
-	return spill{p, p.Nodes[node].Paths, charge, map[unit.LinkID]unit.Kbps{}, map[[2]unit.LinkID]unit.Kbps{}}
+	none := func() boundSums { return boundSums{map[unit.LinkID]unit.Kbps{}, map[[2]unit.LinkID]unit.Kbps{}} }
+	return spill{p, p.Nodes[node].Paths, charge, none(), none()}
+}
+
+func (s spill) most() map[unit.LinkID]unit.Kbps {
+	for link, kbps := range s.own.sums {
+		s.own.sums[link] = min(kbps, s.shared.sums[link])
+	}
+	return s.own.sums
 }
 
 func (s spill) add(former []FormerPath, routeOf func(*Path) []unit.LinkID) {
@@ -140,8 +165,13 @@ func (s spill) add(former []FormerPath, routeOf func(*Path) []unit.LinkID) {
 			continue
 		}
 		for _, l := range routeOf(&s.paths[i]) {
-			if pair, kbps := [2]unit.LinkID{l, was.Bound}, s.charge(was); kbps > s.counted[pair] && !slices.Contains(was.Links, l) {
-				s.most[l], s.counted[pair] = s.most[l]+kbps-s.counted[pair], kbps
+			if slices.Contains(was.Links, l) {
+				continue
+			}
+			if s.own.add(l, was.Bound, s.charge(was)); was.SharedKbps > 0 {
+				s.shared.add(l, was.Shared, was.SharedKbps)
+			} else {
+				s.shared.add(l, was.Bound, s.charge(was))
 			}
 		}
 	}
@@ -173,8 +203,11 @@ func (p *Plan) WhollyBooked(name string, links []unit.LinkID) FormerPath {
 }
 
 // Rebound gives a route the least that is charged on any one of its links, since each of those bounds what is booked on it.
-// The bound that it has stands for as long as that link's charge is unknown.
+// The bound that it has stands for as long as that link's charge is unknown. So does its shared one, which is otherwise left to ShareBounds.
 func (was FormerPath) Rebound(charge func(unit.LinkID) (_ unit.Kbps, known bool)) FormerPath {
+	if _, known := charge(was.Shared); known {
+		was.Shared, was.SharedKbps = 0, 0
+	}
 	if kbps, known := charge(was.Bound); known {
 		was.Kbps = kbps
 	}
@@ -185,4 +218,28 @@ func (was FormerPath) Rebound(charge func(unit.LinkID) (_ unit.Kbps, known bool)
 		}
 	}
 	return was
+}
+
+// ShareBounds gives each route that lacks one a shared bound: of its links whose charges are known, the one that most of the routes cross.
+func ShareBounds(routes []FormerPath, charge func(unit.LinkID) (_ unit.Kbps, known bool)) {
+	crossings := map[unit.LinkID]int{}
+	for _, was := range routes {
+		for _, l := range was.Links {
+			crossings[l]++
+		}
+	}
+	for i, was := range routes {
+		if was.SharedKbps > 0 {
+			continue
+		}
+		best, least := was.Bound, was.Kbps
+		for _, l := range was.Links {
+			if kbps, known := charge(l); known && kbps > 0 && cmp.Or(cmp.Compare(crossings[best], crossings[l]), cmp.Compare(kbps, least), cmp.Compare(l, best)) < 0 {
+				best, least = l, kbps
+			}
+		}
+		if best != was.Bound {
+			routes[i].Shared, routes[i].SharedKbps = best, least
+		}
+	}
 }

@@ -109,13 +109,14 @@ func (q *Accounts) fencedBehind() (map[unit.LinkID]unit.Kbps, bool) {
 	}
 	down := func(l unit.LinkID) bool { return q.Share(l).Down }
 	routes := q.plan.FormerRoutes(q.self, down, q.latelyDeclared())
-	q.pacer.Spend(work.Cost(len(routes))*4*work.Lookup + work.Cost(len(q.plan.Nodes[q.self].Paths))*work.Glance)
+	q.pacer.Spend(work.Cost(len(routes))*8*work.Lookup + work.Cost(len(q.plan.Nodes[q.self].Paths))*work.Glance)
 	var fenced []plan.FormerPath
 	for _, was := range routes {
 		if was = was.Rebound(q.fenceOn); was.Kbps > 0 {
 			fenced = append(fenced, was)
 		}
 	}
+	plan.ShareBounds(fenced, q.fenceOn)
 	return q.plan.Spill(q.self, fenced, down), len(fenced) > 0
 }
 
