@@ -122,6 +122,8 @@ A story is listed once, under the subject of its title.
 - [A slow edge booked a route that had no copy](a-slow-edge-booked-a-route-that-had-no-copy.md)
 - [A silent Prometheus ended an outage](a-silent-prometheus-ended-an-outage.md)
 - [The upgrade forgot what was stranded](the-upgrade-forgot-what-was-stranded.md)
+- [Paths that shared an uplink froze it many times](paths-that-shared-an-uplink-froze-it-many-times.md)
+- [Each grant paid for every former path](each-grant-paid-for-every-former-path.md)
 - [A grant just before a reroute had no room](a-grant-just-before-a-reroute-had-no-room.md)
 - [A renumbered port kept its alarm](a-renumbered-port-kept-its-alarm.md)
 - [A fence stayed on the cut circuit](a-fence-stayed-on-the-cut-circuit.md)

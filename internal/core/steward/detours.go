@@ -96,8 +96,11 @@ func (l *leader) awaitsCount(s *session, link unit.LinkID) bool {
 		return true
 	}
 	left := func(d plan.Detour) bool {
+		if !d.Since.After(s.count.Plan) {
+			return false
+		}
 		l.site.Pacer.Spend(work.Cost(len(d.Paths)) * work.Glance)
-		return d.Since.After(s.count.Plan) && slices.ContainsFunc(d.Paths, func(was plan.FormerPath) bool { return slices.Contains(was.Links, link) })
+		return slices.ContainsFunc(d.Paths, func(was plan.FormerPath) bool { return slices.Contains(was.Links, link) })
 	}
 	return l.detours.copied.byEdge[s.node][link] > 0 || slices.ContainsFunc(l.plan.DetoursOf(s.node), left)
 }

@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
 )
 
 // A move has asked for 600 of a link of 1,000, and holds none of that yet. The other edges' slack may be spent before it is recalled.
@@ -28,5 +29,31 @@ func TestWhatAMoveHasAskedForIsKeptUntilItHoldsIt(t *testing.T) {
 		if own, others := l.grantable(mover, link, kept), l.grantable(other, link, kept); kept.bar != c.bar || own != c.pool || others != c.forOthers {
 			t.Errorf("with a pool of %d the bar is %d, the move may have %d, and another edge %d", c.pool, kept.bar, own, others)
 		}
+	}
+}
+
+// A reroute of thousands of paths brings a grant for each.
+func TestAGrantToAnEdgeThatHasCountedTakesNoLookAtItsFormerPaths(t *testing.T) {
+	since := plan.Rank{Version: 2}
+	l := &leader{site: &Site{Pacer: new(work.Pacer)}, detours: newDetours(), plan: &plan.Plan{
+		Links:   []plan.Link{{Sharers: []unit.NodeID{0}}},
+		Detours: []plan.Detour{{Since: since, Paths: make([]plan.FormerPath, 10_000)}},
+	}}
+	if l.awaitsCount(&session{count: wire.Displaced{Plan: since}}, 0) || l.site.Pacer.Spent() > work.Change {
+		t.Errorf("the grant waits, or has cost %d", l.site.Pacer.Spent())
+	}
+}
+
+// An edge with 10,000 paths and four classes counts so many links and limits.
+func TestKnownIssueAStewardReadsALongCountOfMovesInOneStep(t *testing.T) {
+	l := &leader{site: &Site{Pacer: new(work.Pacer)}, detours: newDetours(), plan: &plan.Plan{Nodes: make([]plan.Node, 1)}}
+	var count []wire.Arrival
+	for link := range unit.LinkID(40_000) {
+		l.plan.Links = append(l.plan.Links, plan.Link{Capacity: 1000, Sharers: []unit.NodeID{0}})
+		count = append(count, wire.Arrival{Link: link, UpTo: wire.ClassSums{1}})
+	}
+	s := new(session)
+	if l.expect(s, count); len(s.arrivals) != len(count) || l.site.Pacer.Spent() <= work.StepBudget {
+		t.Errorf("reading %d links has cost %d, so the issue may be fixed", len(s.arrivals), l.site.Pacer.Spent())
 	}
 }
