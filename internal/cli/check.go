@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -103,14 +101,6 @@ type checkWorkload struct {
 	Seconds  float64 `json:"duration_s"`
 }
 
-type checkThin struct {
-	ID       string    `json:"id"`
-	Capacity unit.Kbps `json:"capacity_kbps"`
-	Sharers  int       `json:"sharers"`
-	Fill     float64   `json:"promise_holds_up_to"`
-	Severe   bool      `json:"severe"`
-}
-
 func checkInput(path string, largest unit.Kbps, memory int64, rate topology.ReserveRate) (checkResult, error) {
 	t, w, err := loadForCheck(path)
 	if err != nil {
@@ -121,7 +111,7 @@ func checkInput(path string, largest unit.Kbps, memory int64, rate topology.Rese
 		err = fmt.Errorf("%w. If it has more, say so with --memory", err)
 		return checkResult{Problems: checkProblems(path, err)}, err
 	}
-	s := &checkSummary{Edges: len(t.Edges), Regions: len(t.Regions()), Links: len(t.Links), Thin: []checkThin{}}
+	s := &checkSummary{Edges: len(t.Edges), Regions: len(t.Regions()), Links: len(t.Links)}
 	s.Rate = cmp.Or(rate, topology.UsualRate*topology.ReserveRate(len(t.Edges)))
 	s.Stewards, s.Advised = len(t.Stewards), topology.StewardMachinesFor(len(t.Edges), s.Rate/topology.ReserveRate(len(t.Edges)))
 	s.Neediest, s.Memory, s.spread = needs.Neediest.Name, placement.MiB(needs.Most), spreadAdvice(t)+takeoverAdvice(t)+changeAdvice(needs)
@@ -135,12 +125,7 @@ func checkInput(path string, largest unit.Kbps, memory int64, rate topology.Rese
 		largest = cmp.Or(largest, w.Largest)
 	}
 	s.Largest = cmp.Or(largest, topology.DefaultLargestRequest)
-	for _, thin := range t.ThinLinks(s.Largest) {
-		l := t.Links[thin.Link]
-		// The fill is rounded down, so that the figure shown is itself a promise.
-		s.Thin = append(s.Thin, checkThin{l.ID, l.Capacity, thin.Sharers, math.Floor(thin.Fill*1000+1e-9) / 1000, thin.Severe})
-	}
-	slices.SortStableFunc(s.Thin, func(a, b checkThin) int { return cmp.Compare(a.Fill, b.Fill) })
+	s.Thin = listThin(t, s.Largest)
 	return checkResult{Valid: true, checkSummary: s}, nil
 }
 

@@ -37,6 +37,18 @@ func TestCheckListsThinLinks(t *testing.T) {
 	}
 }
 
+func TestCheckNamesAThinClassLimit(t *testing.T) {
+	const classes = "classes: [{id: call}, {id: tv, up_to: 10%}, {id: games}, {id: none, up_to: 0%}]\n"
+	net := strings.ReplaceAll(thinTopology, "[wide, narrow]", "[wide]") + classes
+	out, errs, _ := runCheck(t, net)
+	if !strings.Contains(out, "25Mbps: 1.\n") || !strings.HasSuffix(out, "wide (class tv)  1Gbps     2        90.0%\n") {
+		t.Errorf("%s%s", out, errs)
+	}
+	if out, _, _ = runCheck(t, net, "--json"); !strings.Contains(out, `"class": "tv"`) {
+		t.Error(out)
+	}
+}
+
 func TestCheckGivesABadFilesProblemsAsJSON(t *testing.T) {
 	out, errs, code := runCheck(t, strings.Replace(thinTopology, "1Gbps", "1GB", 1), "--json")
 	var result struct {

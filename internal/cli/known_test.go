@@ -19,20 +19,6 @@ import (
 
 // These pass for as long as the issues in docs/known-issues.md show.
 
-func TestKnownIssueCheckOverlooksAThinClassLimit(t *testing.T) {
-	const narrowLimit = `max_ttl: 1h
-links: [{id: wide, capacity: 10Gbps}]
-edges: [{id: a, paths: {p: [wide]}}, {id: b, paths: {p: [wide]}}]
-classes: [{id: call}, {id: tv, up_to: 1%}]
-`
-	if out, _, _ := runCheck(t, strings.NewReplacer("10Gbps", "100Mbps", ", up_to: 1%", "").Replace(narrowLimit)); !strings.Contains(out, "Thin links") {
-		t.Fatalf("a link of the limit's size is not thin:\n%s", out)
-	}
-	if out, errs, _ := runCheck(t, narrowLimit); errs != "" || !strings.HasSuffix(out, "No link is thin for requests of up to 25Mbps.\n") {
-		t.Errorf("the issue has gone:\n%s%s", out, errs)
-	}
-}
-
 func TestKnownIssueATokensNameNeedNotBeUTF8(t *testing.T) {
 	for name, passes := range map[string]bool{"m\nller": false, "m\xfcller": true} {
 		var out strings.Builder

@@ -1,6 +1,9 @@
 package topology
 
-import "headroom/internal/core/unit"
+import (
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
 
 // PromisedFill is the share of a link that must be reserved before a request may be rejected.
 const PromisedFill = 0.95
@@ -33,13 +36,38 @@ func IsThin(capacity unit.Kbps, sharers int, largest unit.Kbps) bool {
 func (t *Topology) ThinLinks(largest unit.Kbps) []ThinLink {
 	var thin []ThinLink
 	for i, sharers := range t.Sharers() {
-		capacity, n := t.Links[i].Capacity, len(sharers)
-		if IsThin(capacity, n, largest) {
-			fill := float64(max(0, capacity-inHand(n, largest))) / float64(capacity)
-			thin = append(thin, ThinLink{Link: unit.LinkID(i), Sharers: n, Fill: fill, Severe: capacity < severeBelow*largest*unit.Kbps(n)})
+		if capacity := t.Links[i].Capacity; IsThin(capacity, len(sharers), largest) {
+			thin = append(thin, thinLink(i, capacity, len(sharers), largest))
 		}
 	}
 	return thin
+}
+
+// ThinLimit is a class's limit on a link. It is shared as a link of its size would be, so it can be thin too.
+type ThinLimit struct {
+	ThinLink
+	Class    string
+	Capacity unit.Kbps
+}
+
+// ThinLimits is ThinLinks for the limits. It leaves out one that admits nothing, or that is no narrower than the one before.
+func (t *Topology) ThinLimits(largest unit.Kbps) []ThinLimit {
+	var thin []ThinLimit
+	for i, sharers := range t.Sharers() {
+		wider := t.Links[i].Capacity
+		for rank, limit := range plan.LimitsOf(t.Classes, t.Links[i].UpTo, wider) {
+			if 0 < limit && limit < wider && IsThin(limit, len(sharers), largest) {
+				thin = append(thin, ThinLimit{thinLink(i, limit, len(sharers), largest), t.Classes[rank].Name, limit})
+			}
+			wider = limit
+		}
+	}
+	return thin
+}
+
+func thinLink(link int, capacity unit.Kbps, sharers int, largest unit.Kbps) ThinLink {
+	fill := float64(max(0, capacity-inHand(sharers, largest))) / float64(capacity)
+	return ThinLink{Link: unit.LinkID(link), Sharers: sharers, Fill: fill, Severe: capacity < severeBelow*largest*unit.Kbps(sharers)}
 }
 
 func inHand(sharers int, largest unit.Kbps) unit.Kbps {

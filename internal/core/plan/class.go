@@ -63,11 +63,16 @@ func (p *Plan) ClassLimits(link unit.LinkID) []unit.Kbps {
 }
 
 func (p *Plan) classLimitsOf(l *Link, capacity unit.Kbps) []unit.Kbps {
+	return LimitsOf(p.Classes, l.UpTo, capacity)
+}
+
+// LimitsOf is ClassLimits for a link of some capacity, which may have limits of its own.
+func LimitsOf(classes, upTo []Class, capacity unit.Kbps) []unit.Kbps {
 	var limits []unit.Kbps
 	share := Whole
-	for _, c := range p.Classes {
-		if i := slices.IndexFunc(l.UpTo, func(own Class) bool { return own.Name == c.Name }); i >= 0 {
-			c = l.UpTo[i]
+	for _, c := range classes {
+		if i := slices.IndexFunc(upTo, func(own Class) bool { return own.Name == c.Name }); i >= 0 {
+			c = upTo[i]
 		}
 		share = min(share, c.UpTo)
 		limits = append(limits, share.Of(capacity))
