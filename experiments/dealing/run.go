@@ -11,6 +11,7 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/exchange"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/workload"
@@ -85,13 +86,14 @@ func newRun(w *workload.Workload) (*run, error) {
 	if err := r.read(); err != nil {
 		return nil, err
 	}
+	links := placement.Found(w.Topology, "").Links // Pruning may leave a path empty, which no plan has.
 	if *tight {
 		prune(w, r.rows, r.ends)
 	}
 	r.watching = make([]bool, len(w.Topology.Edges))
 	r.accounts = map[envelope]*exchange.End{}
 	r.batches = map[unit.StewardID]*batch{}
-	for _, l := range placement.Found(w.Topology, "").Links {
+	for _, l := range links {
 		r.batches[l.Steward] = &batch{due: unit.Never}
 		r.links = append(r.links, &link{
 			name: l.Name, capacity: l.Capacity, pool: l.Capacity, steward: l.Steward, shares: map[unit.NodeID]*share{},
@@ -110,6 +112,7 @@ func newRun(w *workload.Workload) (*run, error) {
 					r.accounts[key] = cmp.Or(r.accounts[key], new(exchange.End))
 					s.end = r.accounts[key]
 					l.shares[node], s.estimator.Edge = s, &r.activity[e]
+					s.estimator.Trusted = w.Topology.TrustDisk == plan.TrustAlways
 					r.at(r.now, func() { r.send(s, 0, true, "first") })
 				}
 				route = append(route, l.shares[node])
