@@ -95,6 +95,7 @@ func (a *Allocator) Allocate(now unit.Mono, b Books, sharers int, orders []Order
 	l.hoped = max(l.unfenced-a.taken+a.unheard, 0) - l.free
 	l.audited = now.Sub(a.auditedAt) <= stale
 	l.setFloor(a.common)
+	a.weighReadiness()
 	a.bias.prompt = l.free < promptRequests*a.common.Large*unit.Kbps(l.sharers)
 	for _, s := range a.queue {
 		a.weighWant(s)

@@ -14,6 +14,8 @@ type Bounds struct {
 	Overdrawn bool
 	// Unrenewed is the use that a break has restored, and that has no quota yet.
 	Unrenewed unit.Kbps
+	// Cushion is the part of what it reports as used that is only kept for the more important classes.
+	Cushion unit.Kbps
 }
 
 // region is the sum of the curves of the edges that may go dark together.
@@ -29,6 +31,9 @@ func (a *Allocator) Bound(node unit.NodeID, b Bounds) {
 		a.count(s, -1)
 		s.region = a.region(b.Region)
 		a.count(s, 1)
+	}
+	if s.live {
+		a.cushions += b.Cushion - s.bounds.Cushion
 	}
 	s.bounds = b
 }
@@ -114,6 +119,18 @@ func (s *edgeState) bound(advice *Advice) {
 
 // insolvent reports whether the edge is overdrawn by more than the link has free.
 func (s *edgeState) insolvent() bool { return s.bounds.Overdrawn && s.wanted == 0 }
+
+// trimToLean raises the price until the slack fits a lean budget, but leaves the stock that ordinary requests need.
+func (a *Allocator) trimToLean(budget unit.Kbps, st stakes) {
+	l := &a.link
+	a.weighReadiness()
+	at := a.market.clear(budget, st)
+	if g := max(l.ready.grade, l.price.grade); at.grade > g {
+		l.lean += a.market.above(g) - a.market.above(at.grade)
+		at.grade, at.part = g, 0
+	}
+	l.price = at
+}
 
 // leanSlack is the most slack that a shared link's edges should hold together. A power cut fences the slack of those with untrusted
 // disks as well as their use, and their sessions must then renew out of the rest. Well past the fill at which all could, it bounds nothing.

@@ -12,10 +12,11 @@ import (
 type comebacks struct {
 	level unit.Kbps // Demand is this far above where it began.
 	rise  periods   // This is the comeback that is under way.
-	spans []span    // the latest of each power of two in size, so that churn does not displace a feed
+	spans []span    // for each power of two in size, so that churn does not displace a feed
 }
 
-type span struct{ foot, top unit.Kbps }
+// span has the levels between which such comebacks have lain, and the size of the latest.
+type span struct{ foot, top, size unit.Kbps }
 
 // ask notes a first try, made when demand had lately fallen by vacated.
 func (c *comebacks) ask(now unit.Mono, rate, vacated unit.Kbps, window time.Duration) {
@@ -29,7 +30,11 @@ func (c *comebacks) ask(now unit.Mono, rate, vacated unit.Kbps, window time.Dura
 		for len(c.spans) <= size {
 			c.spans = append(c.spans, span{})
 		}
-		c.spans[size] = span{foot: c.level + back - c.rise.sum(), top: c.level + back}
+		next := span{foot: c.level + back - c.rise.sum(), top: c.level + back, size: c.rise.sum()}
+		if was := c.spans[size]; was.top > was.foot {
+			next.foot, next.top = min(next.foot, was.foot), max(next.top, was.top)
+		}
+		c.spans[size] = next
 	}
 	c.level += rate
 }
@@ -42,7 +47,7 @@ func (c *comebacks) end(rate unit.Kbps) {
 // within is the most of any one comeback that a fall to the present level has undone.
 func (c *comebacks) within(fall unit.Kbps) (most unit.Kbps) {
 	for _, s := range c.spans {
-		most = max(most, min(s.top, c.level+fall)-max(s.foot, c.level))
+		most = max(most, min(min(s.top, c.level+fall)-max(s.foot, c.level), s.size))
 	}
 	return most
 }

@@ -16,7 +16,10 @@ type draws struct {
 	vacated periods   // It has lately fallen by this much of that.
 	rise    periods   // This is the draw that is under way.
 	largest periods
-	steady  *comebacks // Nil until the edge is the link's only sharer.
+	// These are kept once the edge is the link's only sharer.
+	steady   *comebacks
+	regulars regulars
+	falls    unit.Mono // What they need may be less by then than the last summary said.
 }
 
 // ask notes a first try that the link has room for, whether or not it found slack.
@@ -27,6 +30,7 @@ func (d *draws) ask(now unit.Mono, rate unit.Kbps, refill time.Duration) {
 	d.vacant -= back
 	if d.steady != nil {
 		d.steady.ask(now, rate, d.vacated.sum(), drawRefills*refill)
+		d.regulars.ask(now, rate)
 	}
 	d.vacated.takeNewest(rate) // Or churn would keep an old fall recent.
 	d.rise.newer += back
@@ -39,8 +43,9 @@ func (d *draws) end(now unit.Mono, rate unit.Kbps) {
 	d.vacant += rate
 	d.vacated.newer += rate
 	d.rise.take(rate)
-	if d.steady != nil {
+	if d.steady != nil && rate > 0 {
 		d.steady.end(rate)
+		d.regulars.end(rate)
 	}
 }
 
@@ -49,14 +54,16 @@ func (d *draws) age(now unit.Mono) {
 	d.vacated.age(now, steadyGap)
 }
 
-func (d *draws) summary() Draws {
+func (d *draws) summary(now unit.Mono, refill time.Duration) Draws {
 	largest := max(d.largest.newer, d.largest.older)
 	lately := min(largest, d.vacated.sum())
 	// Half is enough, since other demand shifts the levels while a feed lasts.
 	if undone := d.steady.within(d.vacated.sum()); 2*undone < lately {
 		lately = undone
 	}
-	return Draws{Largest: largest, Lately: lately}
+	ready, falls := d.regulars.ready(now, refill)
+	lately, d.falls = max(lately, ready), falls
+	return Draws{Largest: max(largest, lately), Lately: lately}
 }
 
 // periods has an amount for the present period, and one for the period before.

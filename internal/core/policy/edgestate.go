@@ -157,6 +157,7 @@ type sums struct {
 	untrusted  unit.Kbps // used by edges that would break at a power loss
 	unrenewed  unit.Kbps
 	comfort    unit.Kbps
+	cushions   unit.Kbps
 	asked      unit.Kbps // in a second
 	turnover   unit.Kbps // freed in a second
 	claimed    float64   // requests a second
@@ -179,6 +180,7 @@ func (t *sums) count(s *edgeState, sign unit.Kbps) {
 		t.hints.count(s, sign)
 		t.boosts += sign * s.boosted
 		t.unrenewed += sign * s.unrenewed
+		t.cushions += sign * s.bounds.Cushion
 		t.comfort += sign * s.comfort()
 		t.asked += sign * kbps(s.demand.requests*s.demand.mean)
 		t.turnover += sign * kbps(s.demand.freed)

@@ -115,6 +115,13 @@ func (e *Estimator) NoRoom(now unit.Mono, rate unit.Kbps) bool {
 	return a.Full || rate >= a.TooLarge+e.usedThen-e.used && (now < e.refusedUntil || age < stale && freed < float64(rate)/10)
 }
 
+// Swamped reports whether the link has no room for a request beside the retries and the hints that the edge has already.
+// Its other links should then keep nothing for it. That is never so of a retry, which must get its turn on all of them at once.
+func (e *Estimator) Swamped(now unit.Mono, r Request) bool {
+	ahead := e.holds.total + e.hints.sum()
+	return ahead > 0 && e.Advises() && ahead+r.room() > e.Room(e.used) && e.holds.find(now, r) < 0
+}
+
 // PastPromise reports whether the link seems to be past the promised fill, now that this edge uses so much.
 func (e *Estimator) PastPromise(used unit.Kbps) bool {
 	return e.advice.TooLarge > 0 && used-e.toldUsed > e.advice.Promised
@@ -171,7 +178,8 @@ func (e *Estimator) Rejected(now unit.Mono, r Request, own, worst Fit, retryAfte
 		e.late, e.lateAt, e.news = waited, now, true
 	}
 	due := now.Add(retryAfter)
-	if e.holds.add(hold{Request: r, due: due, until: due.Add(e.grace(r.Rate)), plea: own == NoRoom}) && own != Fits {
+	next := hold{Request: r, due: due, until: due.Add(e.grace(r.Rate)), plea: own == NoRoom || own == Fits && e.holds.spurned, promised: own == Short}
+	if e.holds.add(next) && own != Fits {
 		e.news = e.news || !e.asking || len(e.holds.list) <= pipelined
 	}
 }
@@ -303,8 +311,10 @@ func (e *Estimator) reviewDraws(now unit.Mono, unclaimed unit.Kbps) unit.Mono {
 	if told := e.told.Draws.Lately; told == 0 || told < e.advice.Low/2 {
 		return unit.Never
 	}
-	e.news = e.news || e.draws.summary().Lately < e.told.Draws.Lately && e.toldAt < e.draws.vacated.since
-	return e.draws.vacated.since.Add(steadyGap)
+	if e.toldAt < e.draws.vacated.since || now >= e.draws.falls {
+		e.news = e.draws.summary(now, e.refillTime()).Lately < e.told.Draws.Lately || e.news
+	}
+	return min(e.draws.vacated.since.Add(steadyGap), e.draws.falls)
 }
 
 // kept is the slack that is set aside for retries and the want. A recall leaves only what the steward is serving,
@@ -347,7 +357,7 @@ func (e *Estimator) Signal(now unit.Mono, used unit.Kbps) Signal {
 			e.draws.steady = &comebacks{}
 		}
 		e.draws.age(now)
-		e.told.Draws = e.draws.summary()
+		e.told.Draws = e.draws.summary(now, refill)
 	}
 	return e.told
 }

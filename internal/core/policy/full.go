@@ -32,7 +32,8 @@ func (a *Allocator) settleFull() {
 	soon := turnover * a.trip.Seconds()
 	safe := promised*capacity - min(large, turnover) - soon - math.Sqrt(2*soon*large)
 	ends := min(fullEnds*capacity, max(safe-fullMargin*min(large, turnover), safe/2))
-	l.full = free < fullBegins*ends || l.full && free < ends
+	unreserved := free + float64(a.cushions)
+	l.full = unreserved < fullBegins*ends || l.full && unreserved < ends
 
 	// One edge alone has nobody to leave slack to, and where little ends nothing would bring the link
 	// back. So either link can be filled to the brim.

@@ -106,6 +106,14 @@ func (h *Hint) End() {
 	}
 }
 
+// sum is the rate of all that are likely. The receiver may be nil.
+func (h *hints) sum() (rate unit.Kbps) {
+	for c := unlikely + 1; h != nil && c < hintClasses; c++ {
+		rate += h.byClass[c].Rate
+	}
+	return rate
+}
+
 // leastHeeded is the lowest class of hints that counts. A link with little to spare has nothing for unlikely ones, and asking
 // on their behalf would only cost messages, and keep slack that the edge should hand back.
 func (e *Estimator) leastHeeded() HintClass {
@@ -246,8 +254,9 @@ func (a *Allocator) roomForHints(s *edgeState, class HintClass, each unit.Kbps) 
 	if stock = min(stock, kbps((a.market.requests-s.curve.requests)/worth)); stock < a.common.Mean/2 || a.common.Samples == 0 {
 		stock = 0 // So little would admit nobody.
 	}
-	if each > l.free/2 { // Edges that stay within their bands do not say how busy they are, so it may not leave them bare.
-		stock = max(stock, min(l.floor*unit.Kbps(a.live-1), kbps(promised/2*float64(l.capacity))))
+	ready := a.readyBeside(s)
+	if each > l.free/2 { // It could never be served beside all of that, so it leaves each edge only its floor.
+		ready = min(l.floor*unit.Kbps(a.live-1), kbps(promised/2*float64(l.capacity)))
 	}
-	return max(room-stock, 0)
+	return max(room-max(stock, ready), 0)
 }

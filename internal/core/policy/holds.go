@@ -10,10 +10,13 @@ import (
 type hold struct {
 	Request
 	due, until unit.Mono
-	plea       bool // the caller was told that the link is full
+	// Its retry is unlikely: the caller was told that the link is full, or another link rejected it and callers have not been coming back.
+	plea bool
+	// The caller was told that this link's quota is on its way. A first try may use the slack of any other hold.
+	promised bool
 	// For a request that starts low, its admit takes so much of the hold, and leaves the rest for its raise.
 	low   unit.Kbps
-	raise bool // its caller has been admitted, so a first try may use its slack
+	raise bool // its caller has been admitted
 }
 
 // holds are the retries that an edge expects on one link.
@@ -59,7 +62,7 @@ func (h *holds) claim(now unit.Mono, r Request) bool {
 // dueBy sums the holds whose retries are due by the given time, leaving out any that slack does not cover.
 func (h *holds) dueBy(at unit.Mono, slack unit.Kbps) (sum unit.Kbps) {
 	for _, x := range h.list {
-		if !x.raise && x.due <= at && sum+x.room() <= slack {
+		if x.promised && x.due <= at && sum+x.room() <= slack {
 			sum += x.room()
 		}
 	}

@@ -16,6 +16,8 @@ type linkState struct {
 	sharers              int
 	reserve              unit.Kbps // what the pool should hold
 	floor                unit.Kbps // the slack that every edge gets, however quiet
+	ready                readiness
+	lean                 unit.Kbps // the most slack that its edges should hold together
 	price                price
 	cost                 float64 // of a message
 	fullness
@@ -50,14 +52,18 @@ func (a *Allocator) settle() {
 	l := &a.link
 	a.settleFull()
 
-	budget := kbps(float64(min(l.free-a.needs-a.hints.total-a.boosts-max(a.loanable()-l.lendable, 0), a.leanSlack())) * a.dealtShare())
+	budget := kbps(float64(l.free-a.needs-a.hints.total-a.boosts-max(a.loanable()-l.lendable, 0)) * a.dealtShare())
 	free := l.freeShare()
 	l.cost = messageCost * math.Pow(fullMessageCost/messageCost, between(free, fullEnds, sheddingBegins))
 	// On a tight link, capacity in the pool admits nobody. On a roomy one it serves a surge or a
 	// very large request without a recall, but is of no use to an edge that is cut off.
 	share := 1 - tightPool - (roomyPool-tightPool)*between(free, 0, roomy)
 	room := between(free, promised, roomy)
-	l.price = a.market.clear(budget, stakes{l.cost, roomySurges * room * room, share})
+	st := stakes{l.cost, roomySurges * room * room, share}
+	l.price, l.lean = a.market.clear(budget, st), a.leanSlack()
+	if lean := kbps(float64(l.lean) * a.dealtShare()); lean < budget {
+		a.trimToLean(lean, st)
+	}
 	l.reserve = kbps(l.price.spread * (1/share - 1))
 	if l.sharers == 1 {
 		l.reserve = 0 // the edge offers its pool unasked
@@ -79,7 +85,7 @@ func (a *Allocator) advise(s *edgeState) Advice {
 	advice := Advice{
 		Boost: a.boostFor(s), Linger: micros(s.boost.linger), Retain: micros(s.retain),
 		Declined: s.need < sane(s.signal.Need)+sane(s.signal.Want), Served: s.need, Hints: s.hintCut,
-		TooLarge: min(a.roomFor(s), l.free) + a.hopeFor(s) + 1, Promised: l.free + l.hoped - kbps(passed*float64(l.capacity)), Turnover: a.turnover, Trip: micros(a.trip),
+		TooLarge: min(a.roomFor(s), l.free) + a.hopeFor(s) + 1, Promised: l.free + l.hoped + a.cushions - kbps(passed*float64(l.capacity)), Turnover: a.turnover, Trip: micros(a.trip),
 		Scarce:  !l.brimming && l.sharers > 1 && float64(l.free) < scarceRequests*s.demand.large*float64(l.sharers),
 		Refused: s.refused, Full: l.full, Rationed: l.rationed, Shed: l.toll,
 	}

@@ -88,6 +88,17 @@ func (m *market) above(g grade) (sum unit.Kbps) {
 	return sum
 }
 
+// negligible is the highest grade up to which the segments together prevent next to no rejects.
+func (m *market) negligible() grade {
+	risk := negligibleRisk * m.requests
+	for _, l := range slices.Backward(m.levels) {
+		if risk -= float64(l.wanted) * worths[l.grade]; risk < 0 {
+			return max(l.grade, 1) - 1
+		}
+	}
+	return grades - 2
+}
+
 // clear finds the price at which segments, width and buffer use up the budget.
 func (m *market) clear(budget unit.Kbps, s stakes) price {
 	scale, left := math.Cbrt(3*s.message), float64(budget)

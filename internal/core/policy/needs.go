@@ -45,7 +45,11 @@ func (a *Allocator) weighNeed(now unit.Mono, s *edgeState) {
 	}
 	need := s.wanted
 	if least <= max(free, inHand) || s == a.senior {
-		need += min(sane(sig.Need), max(least, free/2, inHand))
+		room := max(free/2, inHand)
+		if ready := a.readyBeside(s); ready > 0 && sig.Need > least {
+			room = min(room, free-ready)
+		}
+		need += min(sane(sig.Need), max(least, room))
 	}
 	if least > 0 && least > room {
 		// Edges keep quiet about what they free within their bands, so there may be room after all.

@@ -58,7 +58,7 @@ func (a *Allocator) rebalanceIfDue(now unit.Mono, short unit.Kbps, due bool) uni
 	a.lowPool = min(a.lowPool, l.pool)
 	low := short > 0 || l.pool < l.reserve/4
 	grown := l.pool > l.reserve && l.pool-a.lowPool > max(l.free/8, a.common.Mean/2)
-	fat := l.free + l.lendable - l.pool - a.needs - a.hints.total - a.boosts - a.loanable() - a.leanSlack()
+	fat := l.free + l.lendable - l.pool - a.needs - a.hints.total - a.boosts - a.loanable() - l.lean
 	a.due = a.due || due || low || fat > 0 || grown || a.audit || a.glutted
 	if a.due && now >= a.nextPass {
 		a.unasked = 0

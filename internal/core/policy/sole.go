@@ -15,6 +15,9 @@ func (l *linkState) soleBand(s *edgeState) (low, keep, high unit.Kbps) {
 	survivable, step := kbps(survivableFill*float64(l.unfenced)), kbps(leanStep*float64(l.unfenced))
 	taken := s.used + s.need
 	lean := l.unfenced - survivable - min(taken, survivable) - step
+	if l.unfenced < l.capacity { // Each further break would fence this slack too, and leave less for the next.
+		lean = min(lean, max(taken, 2*kbps(s.demand.peak), step))
+	}
 	if taken <= survivable+step {
 		low, keep, high = leanBand(lean, step)
 		// With no more slack than this its sessions fit beside a fence, until it has used enough to speak up.
@@ -59,5 +62,5 @@ func (l *linkState) fullerBand(s *edgeState, lean, step unit.Kbps) (low, keep, h
 	case needed > keep:
 		return 0, free, free + l.capacity/16
 	}
-	return max(free/2, peak), keep, free + max(free/2, l.capacity/16)
+	return max(free/2, peak, draw), keep, free + max(free/2, l.capacity/16)
 }

@@ -38,6 +38,9 @@ const (
 	thrift          = 0.5 // as in demand
 )
 
+// The slack for ordinary requests leaves this share of them to be rejected.
+const negligibleRisk = 1e-6
+
 // Full links.
 const (
 	fullBegins      = 0.85 // of the free capacity at which that state ends
@@ -71,6 +74,8 @@ const (
 const (
 	drawRefills = 2               // Demand that comes within so many refills is one draw.
 	steadyGap   = 8 * time.Second // Demand that stays away for longer may not be coming back.
+	// Once a size has come back so many times, it is expected until so many of its usual gaps have passed.
+	habit, gapsMissed = 6, 5
 )
 
 // Retries.

@@ -24,9 +24,9 @@ func (l *leader) bounds(t *allocation, s *session, line *wire.ReportLine, quota 
 		l.site.Pacer.Spend(work.Cost(len(edge.Paths)) * 2 * work.Lookup)
 		s.spendable, s.spendableIn = l.plan.Spendable(s.node, l.name.Steward), l.plan.Rank()
 	}
-	b := policy.Bounds{Overdrawn: line.Used > quota, Unrenewed: line.Restored.InTurn()}
+	b := policy.Bounds{Overdrawn: line.Used > quota, Unrenewed: line.Restored.InTurn(), Cushion: min(max(line.Standby, 0), quota)}
 	if most := s.spendable[t.link.Of]; most > 0 {
-		b.Spendable = most + min(max(line.Standby, 0), quota) // The policy takes a cushion for use.
+		b.Spendable = most + b.Cushion // The policy takes a cushion for use.
 	}
 	if t.spansRegions {
 		b.Region = edge.Region

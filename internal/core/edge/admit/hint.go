@@ -148,7 +148,7 @@ func (d *Desk) edgeLimit(t unit.Tenant) unit.Kbps {
 
 func (d *Desk) addHint(k book.Key, by *hinter, c *choice, was *charge.Holding) {
 	hs := &d.hints
-	h := &hint{fetch: hs.fetchFor(c, was), key: k, index: len(hs.list), by: by, route: c.Route, rate: c.Rate, given: d.Clock.Mono()}
+	h := &hint{fetch: hs.fetchFor(d.Clock.Mono(), c, was), key: k, index: len(hs.list), by: by, route: c.Route, rate: c.Rate, given: d.Clock.Mono()}
 	if d.edgeLimit(by.tenant) > 0 {
 		h.limited = append(h.limited, c.Route.Shares...)
 	}

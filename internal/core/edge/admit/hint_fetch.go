@@ -24,10 +24,10 @@ type stream struct {
 }
 
 // fetchFor returns the fetch of a new hint.
-func (hs *hints) fetchFor(c *choice, was *charge.Holding) *fetch {
+func (hs *hints) fetchFor(now unit.Mono, c *choice, was *charge.Holding) *fetch {
 	c.listNeeds(was)
 	if c.Entry.GroupLen == 0 {
-		return &fetch{parts: quota.HintFor(&c.Weighing), hints: 1}
+		return &fetch{parts: quota.HintFor(now, &c.Weighing), hints: 1}
 	}
 	s := stream{group: book.GroupOf(c.Text, &c.Entry), route: c.Route}
 	for i := range c.Needs {
@@ -35,7 +35,7 @@ func (hs *hints) fetchFor(c *choice, was *charge.Holding) *fetch {
 	}
 	f := hs.streams[s]
 	if f == nil {
-		f = &fetch{parts: quota.HintFor(&c.Weighing), stream: s}
+		f = &fetch{parts: quota.HintFor(now, &c.Weighing), stream: s}
 		hs.streams[s] = f
 	}
 	f.hints++

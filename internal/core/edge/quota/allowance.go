@@ -155,7 +155,7 @@ func (q *Accounts) reviewAllowance(now unit.Mono, s *Share) unit.Mono {
 	s.takeAllowance(wire.Allowance{}) // Its last line may be from before the short horizon.
 	l := s.long
 	use, has := q.LongUse(s), l.wanted().Kbps()
-	band, next := l.margin.band(now, s.Capacity-use, s.Capacity, s.widestFilm(), s.sharers)
+	band, next := l.margin.band(now, s.Capacity-use, s.Capacity, s.widestFilm(), s.gauge.Ordinary(now), s.Of.sharers)
 	held := s.gauge.Held() // A retry may be long, and would then need its allowance just as the last of its quota comes.
 	idle, pause := min(has, s.quota())-use-held, q.plan.Renewal()
 	if idle > band.most {
@@ -164,7 +164,7 @@ func (q *Accounts) reviewAllowance(now unit.Mono, s *Share) unit.Mono {
 	switch {
 	case has < use+band.least:
 		l.asked = l.wanted().Raised + use + band.high - has
-		s.mention(l.margin.refused.this > 0) // The steward lets the raise wait a little, unless some caller waits for it.
+		s.mention(l.margin.refused.this > 0 || has < use+band.next) // The steward lets the raise wait a little, unless a caller may need it.
 		a.urgent = true
 	case idle <= band.loose, l.asked > l.totals.Raised, a.soon.at >= a.horizon:
 	case now < l.margin.trimmedAt.Add(pause):

@@ -14,7 +14,7 @@ import (
 // whether or not it has had such a request. The policy sees the cushion as used, and never takes it back.
 // Safety does not rest on the cushion.
 
-// The cushions of all edges together are cushionShare of a link, because they count against the last 5% that
+// The cushions of all edges together are at most cushionShare of a link or a limit, because they count against the last 5% that
 // may lie idle. An edge's cushion is raised to two calls if its band allows, as far as they all stay within mostCushion.
 const (
 	cushionShare, mostCushion           = 2 * plan.Percent, 4 * plan.Percent
@@ -27,9 +27,9 @@ func (s *Share) sizeBands() {
 		return
 	}
 	edges, bands := unit.Kbps(s.sharers), unit.Kbps(len(s.nest)-1)
-	each := min(max(cushionShare.Of(s.Capacity)/bands/edges, twoCalls), mostCushion.Of(s.Capacity)/bands/edges)
 	for i, inner := range s.nest[1:] {
 		if outer := s.nest[i]; inner.Rank > outer.Rank {
+			each := min(max(cushionShare.Of(outer.Capacity)/bands/edges, twoCalls), mostCushion.Of(outer.Capacity)/bands/edges)
 			outer.band = min((outer.Capacity-inner.Capacity)/edges, each)
 		}
 	}

@@ -3,7 +3,9 @@ package quota
 import (
 	"time"
 
+	"headroom/internal/core/book"
 	"headroom/internal/core/policy"
+	"headroom/internal/core/unit"
 	"headroom/internal/core/work"
 )
 
@@ -16,11 +18,12 @@ type hintPart struct {
 }
 
 // HintFor takes a request's needs. It leaves out a share whose quota goes first to use that a break has restored.
-func HintFor(w *Weighing) Hint {
-	h := make(Hint, 0, len(w.Needs))
+// If some links are swamped, it is only for those.
+func HintFor(now unit.Mono, w *Weighing) Hint {
+	h, swamped := make(Hint, 0, len(w.Needs)), w.findSwamped(now, book.Key{})
 	for i := range w.Needs {
 		n := &w.Needs[i]
-		if s := n.Share; n.More > 0 && !s.Overdrawn() && !s.Leaving {
+		if s := n.Share; n.More > 0 && !s.Overdrawn() && !s.Leaving && (!swamped || n.swamped) {
 			h = append(h, hintPart{s, s.gauge.Hint(max(n.More-n.Cushion(), 1))})
 		}
 	}

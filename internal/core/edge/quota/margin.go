@@ -72,7 +72,7 @@ func (w *window) read(now unit.Mono, span time.Duration, falls *unit.Mono) unit.
 
 // widestFilm is the largest long request for which a share stays ready. Steady demand for larger ones is rejected at each first try.
 func (s *Share) widestFilm() unit.Kbps {
-	if s.sharers == 1 {
+	if s.Of.sharers == 1 {
 		return soleMarginShare.Of(s.Of.Capacity)
 	}
 	return marginShare.Of(s.Of.Capacity)
@@ -95,10 +95,11 @@ func (m *margin) refuse(now unit.Mono, moreLong unit.Kbps) {
 }
 
 // marginBand is where a margin should lie. Below least it is raised to high. It is lowered to low soon above most, and now and then above loose.
-type marginBand struct{ least, low, high, loose, most unit.Kbps }
+// Below next, the edge is not ready for its next long requests.
+type marginBand struct{ next, least, low, high, loose, most unit.Kbps }
 
 // band is told what the long use leaves of the capacity. It also returns when the band may fall.
-func (m *margin) band(now unit.Mono, left, capacity, widestFilm unit.Kbps, sharers int) (b marginBand, falls unit.Mono) {
+func (m *margin) band(now unit.Mono, left, capacity, widestFilm, ordinary unit.Kbps, sharers int) (b marginBand, falls unit.Mono) {
 	falls = unit.Never
 	largest, lately, risen := m.largest.read(now, sizeSpan, &falls), m.lately.read(now, lateSpan, &falls), m.risen.read(now, lateSpan, &falls)
 	burst, refused := m.burst.read(now, burstSpan, &falls), min(m.refused.read(now, burstSpan, &falls), capacity)
@@ -107,7 +108,8 @@ func (m *margin) band(now unit.Mono, left, capacity, widestFilm unit.Kbps, share
 	ready := min(2*max(largest, usualLargest), bound)
 	b.high = min(max(marginShare.Of(capacity)/unit.Kbps(max(sharers, 1)), ready, 4*largest+risen), bound)
 	if sharers == 1 {
-		b.high = max(b.high, min(4*lately+risen, soleMarginShare.Of(capacity)))
+		ready = max(ready, min(2*largest, soleMarginShare.Of(capacity)))
+		b.high = max(b.high, ready, min(4*lately+risen, soleMarginShare.Of(capacity)))
 	}
 	b.least = max(b.high/3, min(2*largest, ready), min(4*lately, burst), burst/burstParts, refused)
 	b.high = max(b.high, b.least+min(lately, burst), 2*refused)
@@ -117,5 +119,8 @@ func (m *margin) band(now unit.Mono, left, capacity, widestFilm unit.Kbps, share
 
 	// The room for one film gets no leeway on top. The link may have been wider when that came.
 	film := min(m.film.read(now, sizeSpan, &falls), widestFilm)
-	return marginBand{max(b.least, film), max(b.low, film), max(b.high, film), max(b.loose, film), max(b.most, film)}, falls
+	if risen > 0 || film > 0 {
+		film = max(film, ordinary)
+	}
+	return marginBand{film, max(b.least, film), max(b.low, film), max(b.high, film), max(b.loose, film), max(b.most, film)}, falls
 }

@@ -21,6 +21,7 @@ type Need struct {
 	Verdict   policy.Fit
 	barred    bool // the link has no room for it beside what has yet to move there
 	contested bool // as in policy.Request
+	swamped   bool // as in policy.Estimator
 	decided   bool // Verdict is what decide has said of these very figures, in this step
 }
 
@@ -82,10 +83,20 @@ func (w *Weighing) weigh(now unit.Mono, k book.Key) {
 	}
 }
 
+// findSwamped marks the needs whose links are swamped, and reports whether there are any.
+func (w *Weighing) findSwamped(now unit.Mono, k book.Key) (found bool) {
+	for i := range w.Needs {
+		n := &w.Needs[i]
+		n.swamped = n.More > 0 && n.Share.gauge.Swamped(now, n.request(k))
+		found = found || n.swamped
+	}
+	return found
+}
+
 // Refuse notes that the request is rejected, so that quota is fetched for its retry, and returns the answer.
 // touch gets each share that then has news.
 func (w *Weighing) Refuse(now unit.Mono, k book.Key, touch func(*Share)) *call.Answer {
-	reason, blame, retry := call.QuotaOnItsWay, w.blame, time.Duration(0)
+	reason, blame, retry, swamped := call.QuotaOnItsWay, w.blame, time.Duration(0), w.findSwamped(now, k)
 	if w.Verdict.Full() {
 		reason = call.LinkFull
 	}
@@ -103,7 +114,7 @@ func (w *Weighing) Refuse(now unit.Mono, k book.Key, touch func(*Share)) *call.A
 		if reason == call.CutOff && !n.Share.account.end.Silent(now) {
 			worst = max(worst, policy.NoRoom) // A link whose steward is silent stops the retry as surely as a full one.
 		}
-		if n.More > 0 {
+		if n.More > 0 && (!swamped || n.swamped || n.Verdict.Full()) {
 			n.Share.gauge.Rejected(now, n.request(k), n.Verdict, worst, retry)
 			touch(n.Share)
 		}

@@ -76,7 +76,7 @@ func (q *Accounts) reviewOne(s *Share) {
 	q.pacer.Spend(reviewCost)
 	q.restock(s)
 	s.gauge.Edge, s.gauge.Trusted = &q.activity, q.plan.Nodes[q.self].TrustDisk == plan.TrustAlways
-	s.gauge.Sole, s.gauge.OffPathUntil = s.sharers == 1, s.offPathUntil
+	s.gauge.Sole, s.gauge.OffPathUntil = s.Of.sharers == 1, s.offPathUntil
 	next, now := unit.Never, q.clock.Mono()
 	if s.CheckedIn() {
 		next = max(q.reviewShare(now, s), now+1)

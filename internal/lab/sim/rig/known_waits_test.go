@@ -113,18 +113,6 @@ func TestKnownIssueAStewardsBlackoutIsAddedToTheWaitForADeadEdgesQuota(t *testin
 }
 
 // Each loss fences over half of what the earlier fences have left, however little is in use.
-func TestKnownIssueSessionsLapseAfterManyPowerLossesOnAnAlmostEmptyLink(t *testing.T) {
-	scriptOn(t, withUplinks, 1, func(s *stage) {
-		open, losses := s.openSessions(1), 0
-		for lapsed := 0; lapsed == 0 && losses < 12; losses++ {
-			open.losePower()
-			lapsed = open.renew()
-		}
-		s.t.Logf("the link is 1%% full, and has had %d losses", losses)
-		open.expectLapses()
-	})
-}
-
 // Neither folder has heard of the other's move, so their originals could be running together.
 func TestKnownIssueTwoOfThreeThatAreMovedAtOnceNeedAttest(t *testing.T) {
 	knownIssue(t, firstEdges(3, plan.TrustNever)(), func(s *stage) bool {

@@ -47,16 +47,14 @@ func (s *stage) rejectsBesideABurst() (rejected bool) {
 	return rejected
 }
 
-func TestKnownIssueABurstTakesAllTheSlackThatUntrustedDisksMayHold(t *testing.T) {
-	scriptOn(t, fiveSharers("false"), 2, func(s *stage) {
-		s.knownIssue(s.rejectsBesideABurst(), "a tiny request is rejected on a link that is a third full")
-	})
-}
-
-func TestABurstLeavesSlackForOtherEdgesWithTrustedDisks(t *testing.T) {
-	scriptOn(t, fiveSharers("true"), 2, func(s *stage) {
-		if s.rejectsBesideABurst() {
-			s.t.Error("a tiny request is rejected on a link that is a third full")
-		}
-	})
+func TestABurstLeavesSlackForOtherEdges(t *testing.T) {
+	for _, trusted := range []string{"true", "false"} {
+		t.Run("trusted "+trusted, func(t *testing.T) {
+			scriptOn(t, fiveSharers(trusted), 2, func(s *stage) {
+				if s.rejectsBesideABurst() {
+					s.t.Error("a tiny request is rejected on a link that is a third full")
+				}
+			})
+		})
+	}
 }

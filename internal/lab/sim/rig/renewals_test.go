@@ -80,6 +80,16 @@ func (s *sessions) expectLapses() {
 	s.t.Logf("expected to fail: %d of %d sessions cannot renew", lapsed, len(s.ids))
 }
 
+func TestASessionOutlastsManyPowerLossesOnAnAlmostEmptyLink(t *testing.T) {
+	scriptOn(t, withUplinks, 1, func(s *stage) {
+		open := s.openSessions(1)
+		for range 12 {
+			open.losePower()
+			open.renewAll()
+		}
+	})
+}
+
 func TestSessionsRenewAfterASecondPowerLoss(t *testing.T) {
 	scriptOn(t, withUplinks, 2, func(s *stage) {
 		open := s.openSessions(20)

@@ -11,7 +11,7 @@ import (
 	"headroom/internal/lab/sim/world"
 )
 
-// In these stories steady demand is rejected on a link that has room and is not thin. All are expected to fail.
+// In these stories steady demand must be admitted, on a link that has room and is not thin.
 
 const (
 	filmRate      = 25 * unit.Mbps
@@ -56,10 +56,10 @@ func ownUplink() *topology.Topology {
 	return net
 }
 
-// The third viewer's rise hides the fourth's, which is as large. In the control the third one stays.
-func TestKnownIssueAnOwnUplinkRejectsTheSecondOfTwoViewersWhoComeAndGo(t *testing.T) {
+// The third viewer's rise must not hide the fourth's, which is as large. In the control the third one stays.
+func TestAnOwnUplinkAdmitsBothOfTwoViewersWhoComeAndGo(t *testing.T) {
 	const rate = 15 * unit.Mbps
-	knownBreach(t, ownUplink, refused, func(s *stage, both bool) {
+	keptEitherWay(t, ownUplink, func(s *stage, both bool) {
 		standing := 3
 		if both {
 			standing = 2
@@ -76,8 +76,8 @@ func TestKnownIssueAnOwnUplinkRejectsTheSecondOfTwoViewersWhoComeAndGo(t *testin
 	})
 }
 
-func TestKnownIssueWithAShortTTLAnEmptyUplinkRejectsEveryLargeFilm(t *testing.T) {
-	knownBreach(t, ownUplink, refused, func(s *stage, short bool) {
+func TestWithAShortTTLAnEmptyUplinkAdmitsEveryLargeFilm(t *testing.T) {
+	keptEitherWay(t, ownUplink, func(s *stage, short bool) {
 		if short {
 			s.changeAnyway(func(net *topology.Topology) { net.ShortTTL = time.Minute })
 		}
@@ -110,9 +110,9 @@ func (s *stage) seat(count, edges int) {
 
 // Three edges have a crowd for an event behind a small link, and three have one viewer each on the core alone.
 // In the control long sessions fill the small link, so that the crowd is told LINK_FULL.
-func TestKnownIssueACrowdAtASmallLinkStarvesOtherEdgesOfAWideOne(t *testing.T) {
+func TestACrowdAtASmallLinkStarvesNoOtherEdgeOfAWideOne(t *testing.T) {
 	const crowded, places = 3, 10
-	knownBreach(t, withEvent(6*unit.Gbps, crowded, places), refused, func(s *stage, brief bool) {
+	keptEitherWay(t, withEvent(6*unit.Gbps, crowded, places), func(s *stage, brief bool) {
 		s.seat(210, 2*crowded)
 		if !brief {
 			s.obtain(time.Second, "the small link is full", holder, s.request("event", places*filmRate, time.Hour))
@@ -137,9 +137,9 @@ func TestKnownIssueACrowdAtASmallLinkStarvesOtherEdgesOfAWideOne(t *testing.T) {
 
 // Six edges have a crowd for an event whose small link is full, and six have one viewer each on the core alone.
 // In the control the crowd gives no hints.
-func TestKnownIssueHintsForAFullPathStarveOtherEdges(t *testing.T) {
+func TestHintsForAFullPathStarveNoOtherEdge(t *testing.T) {
 	const crowded, places = 6, 20
-	knownBreach(t, withEvent(12*unit.Gbps, crowded, places), refused, func(s *stage, hints bool) {
+	keptEitherWay(t, withEvent(12*unit.Gbps, crowded, places), func(s *stage, hints bool) {
 		s.seat(358, 2*crowded)
 		s.obtain(time.Second, "the small link is full", holder, s.request("event", places*filmRate, time.Hour))
 		s.repeat(time.Second, func(v *regulars) {

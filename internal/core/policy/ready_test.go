@@ -1,0 +1,60 @@
+package policy
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/unit"
+)
+
+func TestCushionsDoNotMakeALinkFull(t *testing.T) {
+	l := newLink(t, 100*unit.Gbps, 2)
+	e := l.edges[0]
+	e.bounds.Cushion = 3 * unit.Gbps
+	l.fill(e, 97*unit.Gbps)
+	e.owes = true
+	if l.run(time.Second); e.used != 97*unit.Gbps || e.Full() || e.PastPromise(e.used) {
+		t.Errorf("with 94%% reserved and %d kbps taken, the advice is %+v", e.used, e.advice)
+	}
+}
+
+// The feed takes the room to renew, which it may once it has shown itself to be a habit.
+func TestASoleSharerLearnsAFeedThatComesSeldom(t *testing.T) {
+	l := newLink(t, unit.Gbps, 1)
+	e := l.edges[0]
+	l.fill(e, 350*unit.Mbps)
+	for round := range habit + 4 {
+		if round == habit+1 {
+			l.resetCounts()
+		}
+		l.clump(e, 1, 400*unit.Mbps, 25*time.Second)
+	}
+	if e.wrongly > 0 {
+		t.Errorf("%d false rejects", e.wrongly)
+	}
+	if l.run(gapsMissed * 25 * time.Second); e.ledger+e.used > l.capacity {
+		t.Errorf("it still holds %d kbps once the feed has stopped", e.ledger)
+	}
+}
+
+func TestASoleSharerIsReadyForTheSecondOfTwoLongFeeds(t *testing.T) {
+	const feed = 150 * unit.Mbps
+	l := newLink(t, unit.Gbps, 1)
+	e := l.edges[0]
+	l.fill(e, 2*feed)
+	for round := range 5 {
+		if round == 3 {
+			l.resetCounts()
+		}
+		for range 2 {
+			l.reserveTwice(e, feed)
+			l.run(time.Second)
+		}
+		for l.run(40 * time.Second); e.used > 2*feed; l.run(time.Second) {
+			l.release(e, feed)
+		}
+	}
+	if e.wrongly > 0 {
+		t.Errorf("%d false rejects", e.wrongly)
+	}
+}
