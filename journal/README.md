@@ -144,6 +144,7 @@ The [bug stories](bugs/README.md) have an index of their own, and [experiments](
 ### Sharing links
 
 - [The sharing policy, as of 0.7.0](the-sharing-policy.md). All the rules for sharing a link, in one place.
+- [An edge's ordinary requests come first](ordinary-requests-first.md). One rule for steady demand, and the search that tests it.
 - [False rejects through the fixes of 0.8.0](false-rejects-in-0.8.0.md). What each fix of that release did to false rejects.
 - [Slack goes where it prevents most false rejects](ladders.md). Free capacity goes to the edges where it prevents most false rejects.
 - [Slack in whole request sizes](whole-sizes.md). Quota is dealt in the sizes that callers ask for.

@@ -97,6 +97,10 @@ A story is listed once, under the subject of its title.
 
 ## Sharing a link
 
+- [A class's limit was treated as if it were its whole link](a-class-limit-was-sized-as-its-whole-link.md)
+- [A crowd at a small link starved other edges of a wide one](a-crowd-starved-other-edges-of-a-wide-link.md)
+- [Slack that was kept small for a power cut cost everyday rejections](lean-slack-cost-everyday-rejections.md)
+- [Steady requests were rejected on an edge's own uplink](steady-requests-were-rejected-on-an-own-uplink.md)
 - [A cut-off edge hands back what its clients release](cut-off-edge-returns-slack.md)
 - [A link was called full after a quiet release](a-link-was-called-full-after-a-quiet-release.md)
 - [A long request lost its quota while it waited for allowance, and the reverse](a-long-request-lost-one-while-it-waited-for-the-other.md)
