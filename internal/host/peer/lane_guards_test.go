@@ -28,7 +28,10 @@ func TestAnOpenLaneIsClosedWithItsNode(t *testing.T) {
 			c, edge, backup := edgeAndBackup(t, plan.GrowthFeatures)
 			openLane(t, edge, backup)
 			out := edge.link(1).lanes.out.Load()
-			lane, later := out.conns[0], c.changed(func(nodes []plan.Node) []plan.Node { return nodes })
+			out.mu.Lock()
+			lane := out.conns[0]
+			out.mu.Unlock()
+			later := c.changed(func(nodes []plan.Node) []plan.Node { return nodes })
 			later.Features = plan.GrowthFeatures
 			change(later)
 			backup.SetPlan(later)
