@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"hash/fnv"
 	"math/bits"
 	"slices"
 
@@ -32,6 +33,21 @@ type Class struct {
 	Name string `pb:"1"`
 	UpTo Share  `pb:"2"`
 }
+
+// Ranking names a list of classes by their ids, and so says what each place stands for. It is zero where that is not said.
+type Ranking uint64
+
+// Ranking names the plan's list.
+func (p *Plan) Ranking() Ranking {
+	sum := fnv.New64a()
+	for _, c := range p.Classes {
+		sum.Write(append([]byte(c.Name), 0))
+	}
+	return Ranking(sum.Sum64() | 1)
+}
+
+// RanksAs is false if a ranking is known to be of another list than the plan's.
+func (p *Plan) RanksAs(r Ranking) bool { return r == 0 || r == p.Ranking() }
 
 // ClassNamed returns a class's place in Plan.Classes. The empty name is the last class. Places
 // change when the operator edits the list, so only the name may be stored.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"headroom/internal/core/ledger"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -44,7 +45,9 @@ type holder struct {
 	advice     policy.Advice
 	census     *policy.Census
 	lost       *policy.Census // its last, while the link waits for it to give the like again
+	ranking    plan.Ranking   // the census's
 	relief     *policy.Relief
+	basis      wire.ReliefBasis
 	returner   policy.Returner
 	byClass    []unit.Kbps // as last reported
 	lineAt     unit.Mono   // zero unless it has had a line since it last checked in or fell silent
@@ -196,7 +199,7 @@ func (l *leader) hearLine(now unit.Mono, s *session, a *ledger.Account, line *wi
 	holder.recalled = holder.recalled && !fresh
 	holder.used = taken - min(max(line.Standby, 0), taken)
 	if fresh {
-		holder.hearCensus(line, quota)
+		l.hearCensus(holder, line, quota)
 		l.hearRestored(now, holder, line)
 	}
 	var wants unit.Kbps

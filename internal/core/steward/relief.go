@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"headroom/internal/core/ledger"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -30,6 +31,7 @@ const (
 type relief struct {
 	nest         []*allocation // These of them are crowded.
 	since, dueAt unit.Mono     // The last has been so since then.
+	ranking      plan.Ranking  // Another list of classes begins it anew.
 	noted        bool
 
 	absent      []*holder // These have each lost a census,
@@ -39,7 +41,7 @@ type relief struct {
 // missCensus notes that an edge may have forgotten what it last said of a crowded link.
 // Without its sessions the link would seem to fit, and the rest of a choice that is partly carried out would be lost.
 func (l *leader) missCensus(h *holder) {
-	if !h.allocation.crowded() || !h.counted() || h.lost != nil {
+	if !h.allocation.crowded() || !l.counts(h) || h.lost != nil {
 		return
 	}
 	r := &l.allocation(h.allocation.link.Of).relief
@@ -57,25 +59,26 @@ func (r *relief) dropAbsent(now unit.Mono) {
 }
 
 // hearCensus takes that part of an edge's latest line. An edge that is leaving or overdrawn renews nothing anyway.
-func (h *holder) hearCensus(line *wire.ReportLine, quota unit.Kbps) {
-	h.census, h.heard = line.Census, true
+func (l *leader) hearCensus(h *holder, line *wire.ReportLine, quota unit.Kbps) {
+	h.census, h.ranking, h.heard = line.Census, line.Ranking, true
 	if h.census != nil && (line.Leaving || line.Used > quota) {
 		h.census = &policy.Census{}
 	}
-	if h.lost != nil && h.census != nil && (h.census.Claim() > 0 || h.lost.Claim() == 0) {
+	if h.lost != nil && l.hasCensus(h) && (h.census.Claim() > 0 || h.lost.Claim() == 0) {
 		h.lost = nil
 	}
 	h.allocation.awaited = h.allocation.awaited || h.waits()
 }
 
-// counted reports whether the edge has given a census, and could be asked to give way.
-func (h *holder) counted() bool {
-	return h.census != nil && len(h.census.Classes) > 0
-}
+// hasCensus leaves out one whose ranks stand for other classes than the leader's do.
+func (l *leader) hasCensus(h *holder) bool { return h.census != nil && l.plan.RanksAs(h.ranking) }
 
-func (h *holder) waits() bool { return h.counted() && h.census.Waits }
+// counts reports whether an edge has given a census, and could be asked to give way.
+func (l *leader) counts(h *holder) bool { return l.hasCensus(h) && len(h.census.Classes) > 0 }
 
-func (t *allocation) crowded() bool { return t.awaited || t.link.Draining() && t.link.Capacity > 0 }
+func (h *holder) waits() bool { return h.census != nil && len(h.census.Classes) > 0 && h.census.Waits }
+
+func (t *allocation) crowded() bool { return t.awaited || t.link.Draining() && !t.removed() }
 
 func (t *allocation) holdersInOrder() []*holder {
 	return slices.SortedFunc(maps.Values(t.holders), func(a, b *holder) int { return cmp.Compare(a.session.node, b.session.node) })
@@ -86,6 +89,9 @@ func (l *leader) relieve(now unit.Mono, t *allocation) unit.Mono {
 	r := &l.allocation(t.link.Of).relief
 	if t.crowded() && !slices.Contains(r.nest, t) {
 		r.nest, r.since, r.dueAt = append(r.nest, t), now, now
+	}
+	if len(r.nest) > 0 && r.ranking != l.plan.Ranking() {
+		r.ranking, r.since, r.dueAt = l.plan.Ranking(), now, now
 	}
 	r.dropAbsent(now)
 	switch {
@@ -102,9 +108,9 @@ func (l *leader) relieve(now unit.Mono, t *allocation) unit.Mono {
 	r.dueAt = now.Add(max(reliefGap, time.Duration(len(all))*reliefGapPerEdge))
 	l.site.Pacer.Spend(work.Cost(len(all)) * 2 * work.Lookup)
 	young := now < r.since.Add(censusWait)
-	counting := young && slices.ContainsFunc(all, func(h *holder) bool { return h.census == nil })
+	counting := young && slices.ContainsFunc(all, func(h *holder) bool { return !l.hasCensus(h) })
 	for _, h := range all {
-		if !h.counted() && h.heard { // One that is unheard may have an earlier leader's relief, which says more.
+		if !l.counts(h) && h.heard { // One that is unheard may have an earlier leader's relief, which says more.
 			l.ask(h, &policy.Relief{Excess: true}) // An earlier leader may have had some refused.
 		}
 	}
@@ -141,7 +147,7 @@ func (l *leader) thinNest(r *relief) (holders [][]*holder) {
 func (l *leader) shareRelief(r *relief, holders [][]*holder, young bool) {
 	nest := make([]*policy.Crowding, len(r.nest))
 	for i, t := range r.nest {
-		holders[i] = slices.DeleteFunc(holders[i], func(h *holder) bool { return !h.counted() })
+		holders[i] = slices.DeleteFunc(holders[i], func(h *holder) bool { return !l.counts(h) })
 		nest[i] = l.crowding(t.link, holders[i])
 	}
 	policy.Relieve(nest)
@@ -166,7 +172,11 @@ func (l *leader) crowding(link *ledger.Link, counted []*holder) *policy.Crowding
 		c.Frozen += min(l.detours.copied.on(link), link.Capacity)
 	}
 	for _, h := range counted {
-		c.Edges = append(c.Edges, policy.Holding{Census: h.census, Relief: h.relief})
+		edge := policy.Holding{Census: h.census}
+		if l.plan.RanksAs(h.basis.Ranking) {
+			edge.Relief = h.relief
+		}
+		c.Edges = append(c.Edges, edge)
 		c.Frozen -= l.ahead.Account(h.session.node).Total(link.ID).Quota()
 	}
 	if link.Unknown > 0 { // Nothing that is freed can be granted.
@@ -176,8 +186,8 @@ func (l *leader) crowding(link *ledger.Link, counted []*holder) *policy.Crowding
 }
 
 func (l *leader) ask(h *holder, r *policy.Relief) {
-	if !r.Equal(h.relief) {
-		h.relief = r
+	if !r.Equal(h.relief) || r != nil && h.basis.Plan != l.plan.Rank() {
+		h.relief, h.basis = r, wire.ReliefBasis{Plan: l.plan.Rank(), Ranking: l.plan.Ranking()}
 		l.mention(h, true)
 	}
 }

@@ -16,10 +16,16 @@ func (l *leader) meansSameLink(line *wire.ReportLine) bool {
 	return int(line.Link) >= len(l.plan.Links) || l.plan.Links[line.Link].Reuses == line.Reuses
 }
 
+// removed is false for a limit, which may be zero on a link that stays.
+func (t *allocation) removed() bool { return t.link.Capacity == 0 && !plan.IsLimit(t.link.ID) }
+
 // lineOf does not call the number of a forgotten link full. An edge that asks for it has a later plan, in which it has room.
 func (l *leader) lineOf(h *holder, a *ledger.Account) wire.StatementLine {
 	line := h.line(a)
-	line.Removed = h.allocation.link.Capacity == 0 && l.plan.Allows(plan.GrowthFeatures)
+	line.Removed = h.allocation.removed() && l.plan.Allows(plan.GrowthFeatures)
+	if line.Relief != nil && l.plan.Allows(plan.MendedFeatures) {
+		line.Basis = new(h.basis)
+	}
 	if int(line.Link) < len(l.plan.Links) && l.plan.Links[line.Link].Forgotten() && line.Granted == line.Returned {
 		line.Draining, line.Advice, h.advice = false, policy.Advice{}, policy.Advice{}
 	}

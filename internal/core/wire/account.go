@@ -206,6 +206,8 @@ type ReportLine struct {
 	Restored *policy.Restored `pb:"10" since:"8"`
 	ByClass  []unit.Kbps      `pb:"11" since:"8"` // By rank, that class and those before it use so much. It is empty without classes.
 
+	Ranking plan.Ranking `pb:"40" since:"9"` // The Census is by this list of classes.
+
 	Long Allowance `pb:"80" since:"8"` // The edge has lowered it by so much, and asks for so much to be added.
 }
 
@@ -258,7 +260,15 @@ type StatementLine struct {
 	// Bar stops the classes that do not fit beside what has yet to move onto the link. It stops no move.
 	Bar ClassBar `pb:"11" since:"9"`
 
+	Basis *ReliefBasis `pb:"40" since:"9"` // It comes with a Relief.
+
 	Long Allowance `pb:"80" since:"8"`
+}
+
+// ReliefBasis is the plan under which a relief was worked out.
+type ReliefBasis struct {
+	Plan    plan.Rank    `pb:"1" since:"9"`
+	Ranking plan.Ranking `pb:"2" since:"9"`
 }
 
 func init() {

@@ -17,10 +17,10 @@ import (
 // This file brings single reservations to where they belong. A move takes quota and is logged exactly as
 // a Modify is, so the promises hold for it in the same way.
 
-func (d *Desk) ScanMoves(cursor uint64, most int, visit func(book.Key, *routes.Move)) (next uint64) {
+func (d *Desk) ScanMoves(cursor uint64, most int, visit func(book.Key, unit.Time, *routes.Move)) (next uint64) {
 	return d.Book.Scan(cursor, most, func(k book.Key, _ []byte, entry book.Entry) {
 		if m := d.Router.RouteOf(&entry).Move; m != nil {
-			visit(k, m)
+			visit(k, entry.Began, m)
 		}
 	})
 }

@@ -89,6 +89,9 @@ func (b *Books) numberOf(f *future, c plan.Crossing) unit.LinkID {
 		use := func(before int) unit.Kbps { return b.future.sums.UseBetween(b.future.sums.Link(n), s.Rank, before) }
 		made.shares = append(made.shares, &quota.Forecast{Share: s, At: c.At, Capacity: b.Router.Plan.CapacityAt(s.Link, c.At), Use: use})
 	}
+	for i, share := range made.shares {
+		share.Within = made.shares[i+1:]
+	}
 	if n == 0 || c.At < f.earliest {
 		f.earliest = c.At
 	}

@@ -102,7 +102,10 @@ func (s *Share) Limits() []*Share { return s.nest[min(1, len(s.nest)):] }
 // SwitchTo makes a plan the present one.
 func (q *Accounts) SwitchTo(a *Adoption, use *usage.Table) {
 	raised, latest := q.plan != nil && a.Plan.MaxTTL > q.plan.MaxTTL, q.clock.Now().Add(a.Plan.MaxTTL)
-	q.plan = a.Plan
+	reranked := q.plan != nil && q.plan.Ranking() != a.Plan.Ranking()
+	if q.plan = a.Plan; reranked {
+		q.forgetRanks()
+	}
 	for i := range a.changes { // Links may swap their names, so all the old ones go first.
 		if c := &a.changes[i]; c.renames() && q.linkIDs[c.share.Name] == c.share.Link {
 			delete(q.linkIDs, c.share.Name)
@@ -146,7 +149,8 @@ func (q *Accounts) changeLink(c *linkChange, use *usage.Table) {
 		q.pacer.Spend(work.Lookup)
 		q.linkIDs[c.planned.Name] = s.Link
 	}
-	s.Leaving, s.Name, s.Capacity, s.sharers = c.leaving, c.planned.Name, c.planned.Capacity, len(c.planned.Sharers)
+	q.resize(s, c.planned.Capacity)
+	s.Leaving, s.Name, s.sharers = c.leaving, c.planned.Name, len(c.planned.Sharers)
 	s.reuses, s.Down = c.planned.Reuses, c.planned.Out // MarkDown follows.
 	if s.account == nil {
 		q.openAccount(c.planned.Steward).add(s)
@@ -165,7 +169,8 @@ func (q *Accounts) changeLink(c *linkChange, use *usage.Table) {
 		}
 		planned := c.limits[i]
 		limit.Name, limit.Leaving, limit.band, limit.cushion, limit.cushionWanted = s.Name, s.Leaving, 0, 0, 0
-		limit.Capacity, limit.Rank, limit.class = planned.Capacity, planned.Class, q.plan.Classes[planned.Class].Name
+		q.resize(limit, planned.Capacity)
+		limit.Rank, limit.class = planned.Class, q.plan.Classes[planned.Class].Name
 		limit.used, limit.excused = use.Use(use.Link(s.Link), limit.Rank), 0
 	}
 	s.sizeBands()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"headroom/internal/core/book"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
@@ -120,6 +121,9 @@ func (q *Accounts) line(now unit.Mono, s *Share) wire.ReportLine {
 		Link: s.Link, Reuses: s.reuses, Returned: s.returned, Used: s.taken(), Standby: s.cushion, Leaving: s.Leaving, Urgent: s.urgent,
 		Signal: s.gauge.Signal(now, s.taken()), Census: q.takeCensus(now, s), Restored: q.takeRestored(now, s), ByClass: q.useByClass(s), Long: s.long.wanted(),
 	}
+	if l.Census != nil && q.plan.Allows(plan.MendedFeatures) {
+		l.Ranking = q.plan.Ranking()
+	}
 	s.pending, s.urgent, s.told = false, false, s.used
 	return l
 }
@@ -127,7 +131,7 @@ func (q *Accounts) line(now unit.Mono, s *Share) wire.ReportLine {
 // advise takes the soft part of a statement's line. refill is the round trip, if this answers an urgent report.
 func (q *Accounts) advise(now unit.Mono, s *Share, l *wire.StatementLine, refill time.Duration) {
 	s.draining, s.overfull, s.removed = l.Draining, l.Overfull, l.Removed
-	q.hearRelief(now, s, l.Relief)
+	q.hearRelief(now, s, l.Relief, l.Basis)
 	s.gauge.Advised(now, l.Advice, refill)
 	if s.renewals != nil && l.Advice.TooLarge > 0 { // Otherwise the leader has yet to hear of the share.
 		s.renewals.upTo = l.UpTo

@@ -43,6 +43,7 @@ type Forecast struct {
 	At       unit.Time
 	Capacity unit.Kbps
 	Use      func(beforeRank int) unit.Kbps // What the edge's own reservations will take.
+	Within   []*Forecast                    // These are the narrower limits' at the same time.
 
 	told, others wire.ClassSums
 }
@@ -130,8 +131,10 @@ func (q *Accounts) ownSums(f *Forecast) wire.ClassSums {
 func (q *Accounts) RefusalAhead(f *Forecast, more unit.Kbps, class, besideUpTo int) *call.Answer {
 	s := f.Share
 	own := f.own(besideUpTo) - (s.cushionWanted - s.wantedAbove(class)) + more
+	all := own + f.others.At(besideUpTo) - f.beyondLimits(class, besideUpTo, func(rank int) unit.Kbps { return f.own(rank) + f.others.At(rank) })
+	own -= f.beyondLimits(class, besideUpTo, f.own)
 	switch cutOff := s.account != nil && s.account.end.Silent(q.clock.Mono()); {
-	case own+f.others.At(besideUpTo) <= f.Capacity:
+	case all <= f.Capacity:
 		return nil
 	case cutOff && q.clock.Now() > f.At: // It would never hear of the forecast's end, and the reroute keeps room for its whole quota.
 		return nil
@@ -139,6 +142,16 @@ func (q *Accounts) RefusalAhead(f *Forecast, more unit.Kbps, class, besideUpTo i
 		return s.Rejection(call.CutOff, RetryLater)
 	}
 	return s.Rejection(call.Kept, RetryLater)
+}
+
+// beyondLimits is how much of the classes after one, and up to another, their own limits will keep off the share.
+func (f *Forecast) beyondLimits(after, upTo int, sumUpTo func(rank int) unit.Kbps) (beyond unit.Kbps) {
+	for _, limit := range f.Within {
+		if first := limit.Share.Rank; after < first && first <= upTo {
+			beyond = max(beyond, sumUpTo(upTo)-sumUpTo(first-1)-limit.Capacity)
+		}
+	}
+	return beyond
 }
 
 // reviewOutlook has a report sent if the steward's idea of the forecasts is outdated, and returns when to look again.

@@ -104,7 +104,7 @@ func (q *Accounts) RefuseAgain(shares []*Share, g Giver, rate unit.Kbps, l Tenur
 	}
 	for _, by := range m.By {
 		if s := q.shares[by.Link]; slices.Contains(shares, s) && s.account != nil {
-			q.yieldingOf(s).ask(q.clock.Mono(), &policy.Relief{Excess: true, Kept: by.Kept}, by.Term)
+			s.yielder().ask(q.clock.Mono(), &policy.Relief{Excess: true, Kept: by.Kept}, by.Term)
 			s.yielding.recalled = by.Cut
 			q.Refuse(s, g, rate)
 		}

@@ -11,6 +11,7 @@ import (
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
+	"headroom/internal/core/wire"
 )
 
 // This file refuses the renewals that a steward has asked to give way, and remembers which those are.
@@ -54,8 +55,8 @@ type yielding struct {
 
 	lapsesAt  unit.Mono // It is zero unless the relief is in doubt,
 	doubtedIn unit.Term // as it has been since this term.
+	outdated  bool      // It was worked out under another plan, so it lapses whatever the steward does.
 
-	classes []plan.Class // The ranks are by this list.
 	refused map[Giver]unit.Kbps
 	sums    [plan.MaxClasses]unit.Kbps
 	pieces  [plan.MaxClasses]int // So many of the refused free anything.
@@ -89,16 +90,13 @@ func (y *yielding) drop(g Giver) {
 	}
 }
 
-// yieldingOf returns a share's state, without any refusals from before the classes changed.
-func (q *Accounts) yieldingOf(s *Share) *yielding {
+func (s *Share) yielder() *yielding {
 	if s.yielding == nil {
 		s.yielding = &yielding{}
 	}
 	y := s.yielding
-	if y.refused == nil || !slices.EqualFunc(y.classes, q.plan.Classes, func(a, b plan.Class) bool { return a.Name == b.Name }) {
-		y.classes, y.refused, y.byLot = q.plan.Classes, map[Giver]unit.Kbps{}, map[lot]unit.Kbps{}
-		clear(y.sums[:])
-		clear(y.pieces[:])
+	if y.refused == nil {
+		y.refused, y.byLot = map[Giver]unit.Kbps{}, map[lot]unit.Kbps{}
 	}
 	return y
 }
@@ -163,7 +161,7 @@ func (q *Accounts) Refused(s *Share, g Giver) bool {
 	if !s.Yields() {
 		return false
 	}
-	_, refused := q.yieldingOf(s).refused[g]
+	_, refused := s.yielder().refused[g]
 	return refused
 }
 
@@ -231,9 +229,9 @@ func (q *Accounts) GiveWay(shares []*Share, g Giver, rate unit.Kbps) (refusal *c
 
 // Refuse has a giver give way on a share. It takes a group's lesser members with the giver, or their stream would keep its room.
 func (q *Accounts) Refuse(s *Share, g Giver, rate unit.Kbps) {
-	y, last := q.yieldingOf(s), g.rank
+	y, last := s.yielder(), g.rank
 	if g.group != (usage.Group{}) {
-		last = max(len(y.classes)-1, g.rank)
+		last = max(len(q.plan.Classes)-1, g.rank)
 	}
 	for ; g.rank <= last; g.rank++ {
 		y.set(g, q.frees(s, g, rate))
@@ -260,8 +258,8 @@ func (s *Share) Yields() bool { return s.yielding != nil && len(s.yielding.refus
 
 // Recount follows a change to a giver that lay on a share, once the sums have it. A reservation now has some rate there by itself, or none.
 func (q *Accounts) Recount(s *Share, g Giver, rate unit.Kbps) {
-	y, lasts := q.yieldingOf(s), false
-	for g.rank = range max(len(y.classes), 1) { // What one class frees of a stream depends on the others.
+	y, lasts := s.yielder(), false
+	for g.rank = range max(len(q.plan.Classes), 1) { // What one class frees of a stream depends on the others.
 		if _, refused := y.refused[g]; !refused {
 			continue
 		}
@@ -287,7 +285,7 @@ func (s *Share) chosen() *policy.Cut { return cmp.Or(s.yielding.asked.Cut, s.yie
 func (q *Accounts) useOf(s *Share, rank int) policy.ClassUse {
 	sums := q.renewable(s)
 	part := sums.PartOf(sums.Link(s.Of.Link), rank, s.Rank)
-	y, now, lots := q.yieldingOf(s), q.clock.Now(), min(policy.MostLots(s.sharers), len(part.Sizes))
+	y, now, lots := s.yielder(), q.clock.Now(), min(policy.MostLots(s.sharers), len(part.Sizes))
 	u, loose := policy.ClassUse{Used: part.Rate, Refused: y.sums[rank]}, part
 	loose.Rate, loose.Pieces = loose.Rate-u.Refused, loose.Pieces-y.pieces[rank]
 	for _, size := range part.Sizes[:lots] {
@@ -332,9 +330,10 @@ func (q *Accounts) takeCensus(now unit.Mono, s *Share) *policy.Census {
 }
 
 // hearRelief ends none while the link drains. A line that then has no relief is from before its leader had counted.
-func (q *Accounts) hearRelief(now unit.Mono, s *Share, r *policy.Relief) {
+func (q *Accounts) hearRelief(now unit.Mono, s *Share, r *policy.Relief, basis *wire.ReliefBasis) {
 	if r != nil || s.Relieved() && s.yielding.askedIn == s.account.Term && !s.draining {
-		q.yieldingOf(s).ask(now, r, s.account.Term)
+		s.yielder().ask(now, r, s.account.Term)
+		q.checkBasis(s, basis)
 	}
 }
 
@@ -346,7 +345,7 @@ func (y *yielding) ask(now unit.Mono, r *policy.Relief, term unit.Term) {
 		}
 	}
 	y.movedIn, y.hasCut = max(y.movedIn-fall, 0), r != nil && (y.hasCut || r.Cut != nil)
-	y.asked, y.askedAt, y.askedIn, y.lapsesAt, y.recalled = r, now, term, 0, nil
+	y.asked, y.askedAt, y.askedIn, y.lapsesAt, y.recalled, y.outdated = r, now, term, 0, nil, false
 }
 
 func (y *yielding) lapsed(now unit.Mono) bool { return y.lapsesAt != 0 && now >= y.lapsesAt }
@@ -356,6 +355,9 @@ func (y *yielding) lapsed(now unit.Mono) bool { return y.lapsesAt != 0 && now >=
 func (s *Share) ageRelief(now unit.Mono) {
 	y, a := s.yielding, s.account
 	switch {
+	case y.outdated && y.lapsed(now):
+		y.ask(now, nil, a.Term)
+	case y.outdated:
 	case y.askedIn == a.Term && !a.end.Silent(now):
 		y.lapsesAt = 0
 	case y.lapsesAt == 0 || y.doubtedIn != a.Term:

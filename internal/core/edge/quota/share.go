@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -23,7 +24,8 @@ type Share struct {
 	inherits bool      // It is a limit that was made while its link's quota covered all use. The ledger copies that quota, which stands in until a statement has its own.
 	Capacity unit.Kbps
 	sharers  int
-	Leaving  bool // No path uses the link any more.
+	Leaving  bool      // No path uses the link any more.
+	raisedIn plan.Rank // This plan last gave it more capacity.
 	draining bool
 	overfull bool // See wire.StatementLine.
 	bar      wire.ClassBar

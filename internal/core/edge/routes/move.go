@@ -45,7 +45,7 @@ const (
 // books is what the mover needs of the edge.
 type books interface {
 	// ScanMoves visits some reservations whose routes have a move, as book.Scan does.
-	ScanMoves(cursor uint64, most int, visit func(book.Key, *Move)) (next uint64)
+	ScanMoves(cursor uint64, most int, visit func(k book.Key, began unit.Time, m *Move)) (next uint64)
 	// Settle tries to move reservations, and puts those that must wait back into the move's queue.
 	Settle(m *Move, keys []book.Key)
 	NotFlowing(s *quota.Share) unit.Kbps
@@ -124,6 +124,7 @@ type progress struct {
 	passedAt unit.Mono
 	least    unit.Kbps // The smallest amount of quota that the last pass lacked, or noRate.
 	lacking  unit.Kbps // The same for the present pass.
+	roomLeft unit.Kbps // There was this much after its last turn.
 
 	heirs, nextHeirs heirs   // The last pass chose the first, and the present one is choosing the second.
 	stayed, staying  stayers // The last pass could not move the first, and the present one the second.
@@ -255,11 +256,11 @@ func (w *mover) find() (done bool) {
 	if w.cursor == 0 {
 		w.scans, w.passing = w.scans+1, [plan.MaxClasses][]*Move{}
 	}
-	w.cursor = w.books.ScanMoves(w.cursor, findPiece, func(k book.Key, m *Move) {
+	w.cursor = w.books.ScanMoves(w.cursor, findPiece, func(k book.Key, began unit.Time, m *Move) {
 		if m.foundIn != w.scans {
 			m.progress = progress{foundIn: w.scans, least: 1}
 		}
-		m.waiting.push(k)
+		m.waiting.add(k, began)
 	})
 	return w.cursor == 0
 }
@@ -326,9 +327,24 @@ func (w *mover) consider(now unit.Mono, m *Move) {
 		w.dueAt = min(w.dueAt, due)
 		return
 	}
-	m.left, m.lacking, m.Overdue = m.waiting.len, quota.NoRate, !m.Movable || now >= m.startAt.Add(movePatience)
-	m.begun, m.Behind = false, nil
+	m.Overdue = !m.Movable || now >= m.startAt.Add(movePatience)
+	m.beginPass()
 	w.passing[m.Rank] = append(w.passing[m.Rank], m)
+}
+
+func (m *Move) beginPass() {
+	m.waiting.rewind()
+	m.left, m.lacking, m.begun, m.Behind, m.staying, m.taking = m.waiting.len, quota.NoRate, false, nil, stayers{}, m.taking[:0]
+}
+
+// overtakes reports whether the rest of a pass would take quota that has only just come, and that an older reservation lacked.
+// Once a move is overdue its passes go on to their ends, since only that shows who is stranded.
+func (m *Move) overtakes(now unit.Mono) bool {
+	if m.lacking == quota.NoRate || now >= m.startAt.Add(movePatience) {
+		return false
+	}
+	room := m.room()
+	return room > m.roomLeft && room >= m.lacking
 }
 
 // due is when the move's next pass should begin, if no quota arrives before.
@@ -353,13 +369,16 @@ func (w *mover) pass(now unit.Mono) unit.Mono {
 	for rank := range w.passing {
 		for len(w.passing[rank]) > 0 && !w.books.Backlogged() && turn.Lasts() {
 			m := w.passing[rank][0]
+			if m.overtakes(now) {
+				m.beginPass()
+			}
 			if !m.begun {
 				m.begun = true
 				m.beginHeirs()
 			}
-			keys := m.waiting.pop(min(m.left, settlePiece))
+			keys := m.waiting.pop(w.pacer, min(m.left, settlePiece))
 			w.books.Settle(m, keys)
-			m.left -= len(keys)
+			m.left, m.roomLeft = m.left-len(keys), m.room()
 			if m.left == 0 {
 				m.passed, m.passedAt, m.least, m.heirs = true, now, m.lacking, m.nextHeirs
 				m.stayed, m.staying, m.takes, m.taking = m.staying, stayers{}, m.taking, m.takes[:0]
@@ -369,30 +388,4 @@ func (w *mover) pass(now unit.Mono) unit.Mono {
 		}
 	}
 	return wake
-}
-
-// keyQueue is a queue in short pieces, so that a million keys need no large allocation.
-type keyQueue struct {
-	pieces [][]book.Key
-	len    int
-}
-
-func (q *keyQueue) push(k book.Key) {
-	const longest = 1024
-	if n := len(q.pieces); n == 0 || len(q.pieces[n-1]) >= longest {
-		q.pieces = append(q.pieces, make([]book.Key, 0, min(q.len+1, longest)))
-	}
-	last := &q.pieces[len(q.pieces)-1]
-	*last = append(*last, k)
-	q.len++
-}
-
-// pop takes at least one key of a queue that is not empty.
-func (q *keyQueue) pop(most int) []book.Key {
-	keys := q.pieces[0][:min(most, len(q.pieces[0]))]
-	q.pieces[0], q.len = q.pieces[0][len(keys):], q.len-len(keys)
-	if len(q.pieces[0]) == 0 {
-		q.pieces[0], q.pieces = nil, q.pieces[1:]
-	}
-	return keys
 }
