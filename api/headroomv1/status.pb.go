@@ -256,7 +256,10 @@ func (x *ReportExportRequest) GetAttempt() uint64 {
 }
 
 type ReportExportResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The edge's standby has answered. Each half of a pair knows only the runs that have reported to it,
+	// so earlier_runs must go on naming the last that the other half has heard.
+	Standby       bool `protobuf:"varint,1,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +292,13 @@ func (x *ReportExportResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReportExportResponse.ProtoReflect.Descriptor instead.
 func (*ReportExportResponse) Descriptor() ([]byte, []int) {
 	return file_headroom_v1_status_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReportExportResponse) GetStandby() bool {
+	if x != nil {
+		return x.Standby
+	}
+	return false
 }
 
 type GetClusterRequest struct {
@@ -2888,8 +2898,9 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\tR\x03run\x12!\n" +
 	"\fearlier_runs\x18\x04 \x03(\tR\vearlierRuns\x12\x18\n" +
-	"\aattempt\x18\x05 \x01(\x04R\aattempt\"\x16\n" +
-	"\x14ReportExportResponse\"\xaf\x01\n" +
+	"\aattempt\x18\x05 \x01(\x04R\aattempt\"0\n" +
+	"\x14ReportExportResponse\x12\x18\n" +
+	"\astandby\x18\x01 \x01(\bR\astandby\"\xaf\x01\n" +
 	"\x11GetClusterRequest\x12\x14\n" +
 	"\x05links\x18\x01 \x01(\rR\x05links\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x1f\n" +

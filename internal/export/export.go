@@ -66,7 +66,7 @@ type exporter struct {
 
 // outcome is how a follower has ended, which it does only with Once.
 type outcome struct {
-	edge    string
+	of      *follower
 	version uint32 // The edge has this topology.
 	err     error
 }
@@ -166,8 +166,8 @@ func (x *exporter) supervise(ctx context.Context) error {
 			directory = x.Fleet.Directory()
 			x.follow(ctx, directory)
 		case o := <-x.outcomes:
-			if x.followers[o.edge] != nil {
-				x.ended[o.edge], changedAt = o, time.Now()
+			if x.followers[o.of.edge] == o.of {
+				x.ended[o.of.edge], changedAt = o, time.Now()
 			}
 		case <-saves.C:
 			x.doubtDeparted()
@@ -198,7 +198,7 @@ func (x *exporter) follow(ctx context.Context, d *client.Directory) {
 		return err == nil
 	}
 	for edge, f := range x.followers {
-		if !listed(edge) {
+		if !listed(edge) || f.retired {
 			f.stop()
 			delete(x.followers, edge)
 			delete(x.ended, edge)
@@ -219,6 +219,11 @@ func (x *exporter) follow(ctx context.Context, d *client.Directory) {
 	for _, n := range d.Edges() {
 		if x.followers[n.ID] == nil {
 			x.start(ctx, newFollower(x, d.Cluster(), n.ID, x.State.enrol(n.ID)))
+		}
+	}
+	for edge, p := range x.State.places() {
+		if x.Rejections && p.owesNotice() {
+			x.start(ctx, newFollower(x, d.Cluster(), edge, p))
 		}
 	}
 }
@@ -242,7 +247,7 @@ func (x *exporter) start(ctx context.Context, f *follower) {
 func (x *exporter) knowsNewer(d *client.Directory) error {
 	for _, o := range x.ended {
 		if o.version > d.Version() {
-			return fmt.Errorf("the export may lack edges: %s has version %d of the topology, and the export could get only version %d", o.edge, o.version, d.Version())
+			return fmt.Errorf("the export may lack edges: %s has version %d of the topology, and the export could get only version %d", o.of.edge, o.version, d.Version())
 		}
 	}
 	return nil

@@ -36,6 +36,7 @@ type fakeEdge struct {
 	version     uint32
 	refusal     error
 	unnumbered  bool
+	standby     bool
 	tail        *v1.Gap
 	hear        func(*v1.ReportExportRequest) error
 }
@@ -67,7 +68,7 @@ func (e *fakeEdge) ReportExport(_ context.Context, r *v1.ReportExportRequest) (_
 	if e.hear != nil {
 		err = e.hear(r)
 	}
-	return new(v1.ReportExportResponse), err
+	return &v1.ReportExportResponse{Standby: e.standby}, err
 }
 
 // trial runs exports with Once, on one state file.

@@ -44,6 +44,7 @@ type follower struct {
 	keptAt  time.Time // It last tried then to keep the edge's last events.
 	refused bool      // The edge's last answer refused the credential.
 	place   place
+	retired bool // It has only a notice to deliver.
 	stop    context.CancelFunc
 	reports bool // It has read a page, so the edge is to wait for it.
 
@@ -52,13 +53,16 @@ type follower struct {
 
 func newFollower(x *exporter, cluster, edge string, from place) *follower {
 	log := x.Log.With("edge", edge)
-	return &follower{exporter: x, edge: edge, log: log, encoder: newEncoder(cluster, edge), reading: trouble{log: log}, keeping: trouble{log: log}, place: from, answered: make(chan struct{})}
+	return &follower{exporter: x, edge: edge, log: log, encoder: newEncoder(cluster, edge), reading: trouble{log: log}, keeping: trouble{log: log}, place: from, retired: from.Retired, answered: make(chan struct{})}
 }
 
 // run reads each page while the target takes the one before.
 func (f *follower) run(ctx context.Context) outcome {
+	if f.retired {
+		return outcome{of: f, err: f.endRejections(ctx)}
+	}
 	defer f.noteRefusal(false)
-	o, cursor := outcome{edge: f.edge}, f.place.Cursor
+	o, cursor := outcome{of: f}, f.place.Cursor
 	pages := make(chan *v1.ListEventsResponse)
 	var parts errgroup.Group
 	if from := f.place.Rejections; f.Rejections {

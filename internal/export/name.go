@@ -17,6 +17,12 @@ const (
 	runLetters, suffixLetters = 16, 6
 )
 
+// pair is for an edge whose halves each keep their own record of the export's runs. Told is about the one that answered last.
+type pair struct {
+	Standby bool     `json:"standby"` // That was the standby.
+	Other   []string `json:"other"`   // This was in Told when the other half last answered.
+}
+
 // beginRun names the export and this run. It is given the identity of the lock file.
 func (s *State) beginRun(host, lock string) {
 	// A copy of the file is another export. But a container's host name may change at each run, so the first one stays while the lock file does.
@@ -25,7 +31,7 @@ func (s *State) beginRun(host, lock string) {
 	}
 	name := exportName(host, s.path+s.stored.Suffix)
 	if name != s.stored.Name {
-		s.stored.Runs, s.stored.Told = nil, nil
+		s.stored.Runs, s.stored.Told, s.stored.Pairs = nil, nil, nil
 	}
 	s.stored.Runs = s.stored.Runs[max(0, len(s.stored.Runs)+1-mostRuns):]
 	s.stored.Name, s.stored.Lock, s.stored.Runs = name, lock, append(s.stored.Runs, newRun())
@@ -49,15 +55,22 @@ func (s *State) nextReport(edge string) (_ *v1.ReportExportRequest, renamed <-ch
 	last, told := len(s.stored.Runs)-1, s.stored.Told[edge]
 	s.attempts[edge]++
 	r := &v1.ReportExportRequest{
-		Name: s.stored.Name, Cursor: cursor, Run: s.stored.Runs[last], EarlierRuns: slices.Concat(told, s.stored.Runs[:last]), Attempt: s.attempts[edge],
+		Name: s.stored.Name, Cursor: cursor, Run: s.stored.Runs[last], Attempt: s.attempts[edge],
+		EarlierRuns: slices.Concat(told, s.stored.Pairs[edge].Other, s.stored.Runs[:last]),
 	}
 	s.setTold(edge, slices.Concat(told[:min(len(told), 1)], []string{r.Run}))
 	return r, s.renamed
 }
 
-func (s *State) noteConfirmed(edge, run string) {
+func (s *State) noteConfirmed(edge, run string, standby bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if standby != s.stored.Pairs[edge].Standby {
+		if s.stored.Pairs == nil {
+			s.stored.Pairs = map[string]pair{}
+		}
+		s.stored.Pairs[edge], s.changed = pair{Standby: standby, Other: s.stored.Told[edge]}, true
+	}
 	s.setTold(edge, []string{run})
 }
 

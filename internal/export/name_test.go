@@ -35,6 +35,17 @@ func TestAnExportKeepsItsNameThoughAnEdgeMissesManyRuns(t *testing.T) {
 	}
 }
 
+func TestAnExportKeepsItsNameThoughTheHalvesOfAPairLeadInTurn(t *testing.T) {
+	r, halves := newTrial(t), []*fakeEdge{{hear: refusingForks()}, {hear: refusingForks(), standby: true}}
+	for turn, runs := range []int{1, mostRuns + 1, mostRuns + 1, 1} {
+		for range runs {
+			if r.check(r.run(halves[turn%2])); r.told.Len() > 0 {
+				t.Fatalf("the export says %s", &r.told)
+			}
+		}
+	}
+}
+
 func TestAStateThatWasPutBackTakesBackATailThatItKnowsNothingOf(t *testing.T) {
 	r, witness := newTrial(t), &fakeEdge{hear: refusingForks()}
 	r.check(r.run(&fakeEdge{last: 4}, witness))
@@ -64,7 +75,7 @@ func TestAnExportThatLeavesItsNameNamesItsRunOnlyUntilAnEdgeHasHeardThat(t *test
 	r.check(err)
 	defer s.Close()
 	first, _ := s.nextReport("e")
-	s.noteConfirmed("e", first.Run)
+	s.noteConfirmed("e", first.Run, false)
 	s.leaveName(first.Name)
 	for i, namesIt := range []bool{true, true, false} {
 		next, _ := s.nextReport("e")
@@ -72,7 +83,7 @@ func TestAnExportThatLeavesItsNameNamesItsRunOnlyUntilAnEdgeHasHeardThat(t *test
 			t.Errorf("after %v it reports %v", first, next)
 		}
 		if i > 0 {
-			s.noteConfirmed("e", next.Run)
+			s.noteConfirmed("e", next.Run, false)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ const (
 
 	// noFeed stands for an edge of a release that has none, so that the target is told of that time once the edge is upgraded.
 	noFeed = "none"
+	// retiredFeed follows an edge's last, and unknownFeed stands for the first that an earlier release has exported.
+	retiredFeed, unknownFeed = "retired", "unknown"
 	// clockDoubt is how far this machine's clock may be ahead of an edge's. A quiet edge's place is also saved only so often.
 	clockDoubt = time.Minute
 )
@@ -32,9 +35,22 @@ var errNoRejections = errors.New("its release keeps no rejections for an export;
 
 // feedPlace is how far the target has an edge's refusals.
 type feedPlace struct {
+	feedMark
+	First feedMark `json:"first,omitzero"` // The export began there.
+}
+
+type feedMark struct {
 	Feed  string `json:"feed"`
 	After uint64 `json:"after,string"`
 	Since int64  `json:"since"` // It has all from before then, in Unix milliseconds.
+}
+
+// beginning is where the export goes back to if its target has lost everything. Unlike a first export, it then tells of the feeds that have ended.
+func (p feedPlace) beginning() feedPlace {
+	if p.Feed == "" {
+		return p
+	}
+	return feedPlace{cmp.Or(p.First, feedMark{Feed: unknownFeed}), p.First}
 }
 
 func (s *State) advanceRejections(edge string, to feedPlace) {
@@ -49,7 +65,7 @@ func (s *State) advanceRejections(edge string, to feedPlace) {
 // followRejections goes on until the context ends, or with Once until the target has all that the edge had at its first answer.
 func (f *follower) followRejections(ctx context.Context, at feedPlace) error {
 	reading := trouble{log: f.log.With("reading", "rejections")}
-	var goal feedPlace
+	var goal feedMark
 	for {
 		var page *v1.ListRefusedResponse
 		size, rest := f.pace()
@@ -57,7 +73,8 @@ func (f *follower) followRejections(ctx context.Context, at feedPlace) error {
 		err := f.persist(ctx, &reading, func() (_ bool, err error) {
 			page, err = f.listRefused(ctx, &v1.ListRefusedRequest{Feed: at.Feed, After: at.After, PageSize: size})
 			if errors.Is(err, errNoRejections) && at.Feed == "" {
-				at = feedPlace{Feed: noFeed, Since: asked.UnixMilli()}
+				at.feedMark = feedMark{Feed: noFeed, Since: asked.UnixMilli()}
+				at.First = at.feedMark
 				f.State.advanceRejections(f.edge, at)
 			}
 			return false, err
@@ -72,7 +89,7 @@ func (f *follower) followRejections(ctx context.Context, at feedPlace) error {
 			at.Since = max(at.Since, asked.Add(-clockDoubt).Truncate(clockDoubt).UnixMilli())
 		}
 		if f.State.advanceRejections(f.edge, at); goal.Feed != page.Feed {
-			goal = feedPlace{Feed: page.Feed, After: page.Latest}
+			goal = feedMark{Feed: page.Feed, After: page.Latest}
 		}
 		if f.Once && at.After >= goal.After {
 			return nil
@@ -109,9 +126,12 @@ func (f *follower) passRejections(ctx context.Context, at feedPlace, page *v1.Li
 	if page.Feed != at.Feed {
 		if begun {
 			f.log.Warn("rejections may be missing: another process answers for the edge, and the earlier one had them only in memory", "since", time.UnixMilli(at.Since).UTC())
-			notices = append(notices, f.encoder.missing(at.Feed, "end", at.Since, timestamppb.Now(), 0))
+			notices = append(notices, f.encoder.feedEnded(at.feedMark, page.Feed))
 		}
-		at = feedPlace{Feed: page.Feed, Since: page.BeganAt.AsTime().UnixMilli()}
+		at.feedMark = feedMark{Feed: page.Feed, Since: page.BeganAt.AsTime().UnixMilli()}
+	}
+	if !begun {
+		at.First = at.feedMark
 	}
 	if page.Missed > 0 {
 		until := timestamppb.Now()
@@ -137,6 +157,30 @@ func (f *follower) passRejections(ctx context.Context, at feedPlace, page *v1.Li
 		at.Since = page.Refused[len(page.Refused)-1].At.AsTime().UnixMilli()
 	}
 	return at, nil
+}
+
+// owesNotice reports whether the target has yet to be told that a retired edge's last refusals have gone with it.
+func (p place) owesNotice() bool {
+	return p.Retired && p.Rejections.Feed != "" && p.Rejections.Feed != retiredFeed
+}
+
+// endRejections tells it that.
+func (f *follower) endRejections(ctx context.Context) error {
+	at := f.place.Rejections
+	f.log.Warn("rejections may be missing: the edge has been retired, and had them only in memory", "since", time.UnixMilli(at.Since).UTC())
+	notice := f.encoder.feedEnded(at.feedMark, retiredFeed)
+	if err := f.handOver(ctx, 1, func(_ int, use func([]Event) error) error { return use([]Event{notice}) }); err != nil {
+		return err
+	}
+	at.Feed, at.After = retiredFeed, 0
+	f.State.advanceRejections(f.edge, at)
+	return nil
+}
+
+// feedEnded is the notice of all between a place and the next feed that the export has found. Its id names both feeds,
+// since an export that has not saved its state may find yet another, and must then tell of more.
+func (c *encoder) feedEnded(at feedMark, next string) Event {
+	return c.missing(at.Feed, "end-"+next, at.Since, timestamppb.Now(), 0)
 }
 
 // begin appends the key of an event of a feed, and then that event up to its type. It returns where the key ends.

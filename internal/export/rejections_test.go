@@ -3,6 +3,7 @@ package export
 import (
 	"context"
 	"encoding/json"
+	"os"
 	"reflect"
 	"strings"
 	"testing"
@@ -51,7 +52,7 @@ func TestMissingRejectionsAreToldToTheOperatorAndTheTarget(t *testing.T) {
 		t.Errorf("the notice is %s", notice)
 	}
 	r.check(r.run(withFeed("B", 1, 1)))
-	r.expect("rejections may be missing", "e0/rejected/A/end", "e0/rejected/B/1")
+	r.expect("rejections may be missing", "e0/rejected/A/end-B", "e0/rejected/B/1")
 	r.check(r.run(withFeed("B", 1, 1)))
 	r.expect("")
 	r.fails(r.run(new(fakeEdge)), "upgrade it")
@@ -74,15 +75,67 @@ func TestTheTimeInWhichAnEdgeRanAnEarlierReleaseIsSaidToBeMissing(t *testing.T) 
 	r.rejections = true
 	r.fails(r.run(new(fakeEdge)), "upgrade it")
 	r.check(r.run(withFeed("A", 1, 1)))
-	r.expect("rejections may be missing", "e0/rejected/none/end", "e0/rejected/A/1")
+	r.expect("rejections may be missing", "e0/rejected/none/end-A", "e0/rejected/A/1")
 }
 
 func TestATargetThatForgetsGetsRejectionsAgain(t *testing.T) {
-	from, to := map[string]place{"e0": {Sequence: 4}}, map[string]place{"e0": {Sequence: 4, Rejections: feedPlace{Feed: "A", After: 9}}}
+	from, to := map[string]place{"e0": {Sequence: 4}}, map[string]place{"e0": {Sequence: 4, Rejections: feedPlace{feedMark: feedMark{Feed: "A", After: 9}}}}
 	s := storedState{Edges: to, Unsure: withProgress(nil, from, to, receipt{Sequence: 9})}
 	if sure := s.surePlace("e0"); sure != from["e0"] {
 		t.Errorf("the target is taken to have synced %+v", sure)
 	}
+}
+
+func TestANoticeThatTellsOfMoreHasAnotherID(t *testing.T) {
+	r := newTrial(t)
+	r.rejections = true
+	r.check(r.run(withFeed("A", 1, 0)))
+	before, err := os.ReadFile(r.state)
+	r.check(err)
+	ids := map[string]bool{}
+	for _, feed := range []string{"B", "B", "C"} {
+		r.check(os.WriteFile(r.state, before, 0o600))
+		r.check(r.run(withFeed(feed, 1, 0)))
+		var notice struct{ ID string }
+		r.check(json.Unmarshal(r.out.Bytes(), &notice))
+		ids[notice.ID] = true
+	}
+	if len(ids) != 2 {
+		t.Errorf("a notice, its repeat and a wider one have the ids %v", ids)
+	}
+}
+
+func TestARetiredEdgesRejectionsGetOneNotice(t *testing.T) {
+	r := newTrial(t)
+	r.rejections = true
+	r.check(r.run(withFeed("A", 1, 0), withFeed("B", 1, 1)))
+	r.check(r.run(withFeed("A", 1, 0)))
+	r.expect("rejections may be missing", "e1/rejected/B/end-retired")
+	r.check(r.run(withFeed("A", 1, 0)))
+	r.expect("")
+}
+
+func TestATargetThatHasLostEverythingIsToldOfTheFeedsThatHaveEnded(t *testing.T) {
+	r := newTrial(t)
+	r.rejections = true
+	wipe := func() {
+		state, err := OpenState(r.state)
+		r.check(err)
+		defer state.Close()
+		target, err := OpenTarget(r.to, r.options)
+		r.check(err)
+		state.doubtAll()
+		state.rewind()
+		r.check(state.save(target))
+	}
+	r.check(r.run(withFeed("A", 1, 1)))
+	wipe()
+	r.check(r.run(withFeed("A", 1, 1)))
+	r.expect("", "e0/rejected/A/1")
+	r.check(r.run(withFeed("B", 1, 1)))
+	wipe()
+	r.check(r.run(withFeed("B", 1, 1)))
+	r.expect("rejections may be missing", "e0/rejected/A/end-B", "e0/rejected/B/1")
 }
 
 func TestARejectionsDataIsAsTheAPIHasIt(t *testing.T) {

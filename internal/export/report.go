@@ -63,8 +63,9 @@ func (f *follower) report(ctx context.Context, r *v1.ReportExportRequest) error 
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportTimeout)
 	defer cancel()
-	if _, err = edge.Status.ReportExport(ctx, r); err == nil {
-		f.State.noteConfirmed(f.edge, r.Run)
+	answer, err := edge.Status.ReportExport(ctx, r)
+	if err == nil {
+		f.State.noteConfirmed(f.edge, r.Run, answer.Standby)
 	}
 	return err
 }

@@ -52,6 +52,7 @@ type storedState struct {
 	Suffix string              `json:"suffix,omitempty"` // It ends the name, since another export had that without it.
 	Runs   []string            `json:"runs,omitempty"`   // These are the latest, and the last is the present one.
 	Told   map[string][]string `json:"told,omitempty"`   // For each edge: the last run that it has confirmed, and the last that has reported to it.
+	Pairs  map[string]pair     `json:"pairs,omitempty"`  // It has each edge whose standby has ever confirmed a run.
 
 	Abandoned []uint32 `json:"abandoned,omitempty"` // The edges with these numbers were retired without some export, and any loss has been told.
 }
@@ -194,6 +195,12 @@ func (s *State) advance(edge string, p place) {
 	s.stored.Edges[edge], s.changed = p, s.changed || p != before
 }
 
+func (s *State) places() map[string]place {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return maps.Clone(s.stored.Edges)
+}
+
 func (s *State) unretired() []string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -239,7 +246,8 @@ func (s *State) save(t Target) error {
 		}
 	}
 	stored, changed := s.stored, s.changed
-	stored.Edges, stored.Kept, stored.Told, s.changed = maps.Clone(stored.Edges), maps.Clone(stored.Kept), maps.Clone(stored.Told), false
+	stored.Edges, stored.Kept, s.changed = maps.Clone(stored.Edges), maps.Clone(stored.Kept), false
+	stored.Told, stored.Pairs = maps.Clone(stored.Told), maps.Clone(stored.Pairs)
 	s.mu.Unlock()
 	if !changed || s.unsettled {
 		return nil

@@ -120,6 +120,9 @@ func (s *State) doubtAll() (tooLate []string) {
 func (s *State) rewind() (tooLate []string) {
 	for edge, p := range s.stored.Edges {
 		sure := s.saved.surePlace(edge)
+		if sure.Rejections.Feed == "" {
+			sure.Rejections = p.Rejections.beginning()
+		}
 		if sure.Retired = p.Retired; p.Retired && p.Sequence > max(sure.Sequence, s.stored.Kept[edge]) {
 			tooLate = append(tooLate, edge)
 		}

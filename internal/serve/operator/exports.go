@@ -130,7 +130,7 @@ func (s *Service) HearOfExport(token string, r *v1.ReportExportRequest) (*v1.Rep
 	if err := s.lodgeExport(p, id); err != nil {
 		return nil, err
 	}
-	return &v1.ReportExportResponse{}, nil
+	return &v1.ReportExportResponse{Standby: p.EdgeOf(s.node.Self()) != s.node.Self()}, nil
 }
 
 // isExportName passes only what an operator can be shown, and can type.

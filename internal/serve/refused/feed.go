@@ -76,7 +76,7 @@ func (f *Feed) Add(now time.Time, p *plan.Plan, self unit.NodeID, op call.Op, a 
 		r.At = held.At
 		*f.place(r.Number) = r
 	}
-	f.known.note(id, firstOf(r.Number, !passes(r.Reason)))
+	f.known.note(now, id, firstOf(r.Number, !passes(r.Reason)))
 	return r
 }
 

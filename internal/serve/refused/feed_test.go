@@ -146,3 +146,17 @@ func TestARefusalIsNotHeldBackUntilLaterOnesAreLost(t *testing.T) {
 	b.reject("a", call.LinkFull, "east") // A reader may have had it already.
 	b.expect(t, 0, "missed 0, [a/2 b/1 c/1 d/1 e/1], next 5 of 5")
 }
+
+func TestAnIDThatIsRejectedAgainAfterTenMinutesGetsAnEvent(t *testing.T) {
+	for _, busy := range []bool{false, true} {
+		b := newBench(8)
+		b.reject("a", call.LinkFull, "east")
+		if b.now = b.now.Add(Memory / 2); busy {
+			b.reject("b", call.LinkFull, "east")
+		}
+		b.now = b.now.Add(Memory/2 + time.Minute)
+		if b.reject("a", call.LinkFull, "east") == nil {
+			t.Errorf("it is %t that another id was rejected meanwhile, and the event is missing", busy)
+		}
+	}
+}
