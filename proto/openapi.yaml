@@ -685,6 +685,10 @@ components:
                     description: The reservation's tenant.
                     title: tenant
                     type: string
+                timeUnsure:
+                    description: No other node had confirmed the edge's time, as after a reboot while it is cut off. `at` is then only as right as its wall clock.
+                    title: time_unsure
+                    type: boolean
             title: Event
             type: object
         headroom.v1.ExtendRequest:
@@ -2525,6 +2529,13 @@ components:
             title: ReportExportRequest
             type: object
         headroom.v1.ReportExportResponse:
+            properties:
+                standby:
+                    description: |-
+                        The edge's standby has answered. Each half of a pair knows only the runs that have reported to it,
+                         so earlier_runs must go on naming the last that the other half has heard.
+                    title: standby
+                    type: boolean
             title: ReportExportResponse
             type: object
         headroom.v1.Reservation:

@@ -2670,7 +2670,9 @@ type Event struct {
 	// The reservation's tenant.
 	Tenant string `protobuf:"bytes,6,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// Set with KIND_RELEASED, if the Release that ended it had one.
-	Note          uint32 `protobuf:"varint,7,opt,name=note,proto3" json:"note,omitempty"`
+	Note uint32 `protobuf:"varint,7,opt,name=note,proto3" json:"note,omitempty"`
+	// No other node had confirmed the edge's time, as after a reboot while it is cut off. `at` is then only as right as its wall clock.
+	TimeUnsure    bool `protobuf:"varint,8,opt,name=time_unsure,json=timeUnsure,proto3" json:"time_unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2752,6 +2754,13 @@ func (x *Event) GetNote() uint32 {
 		return x.Note
 	}
 	return 0
+}
+
+func (x *Event) GetTimeUnsure() bool {
+	if x != nil {
+		return x.TimeUnsure
+	}
+	return false
 }
 
 type BatchRequest struct {
@@ -3516,7 +3525,7 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.headroom.v1.GapKindR\x04kind\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x04R\x04last\x12\x16\n" +
-	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"\x95\x02\n" +
+	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"\xb6\x02\n" +
 	"\x05Event\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.headroom.v1.KindR\x04kind\x12*\n" +
 	"\x02at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12:\n" +
@@ -3524,7 +3533,9 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x125\n" +
 	"\bbegan_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\abeganAt\x12\x16\n" +
 	"\x06tenant\x18\x06 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04note\x18\a \x01(\rR\x04note\"}\n" +
+	"\x04note\x18\a \x01(\rR\x04note\x12\x1f\n" +
+	"\vtime_unsure\x18\b \x01(\bR\n" +
+	"timeUnsure\"}\n" +
 	"\fBatchRequest\x126\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x16.headroom.v1.OperationR\n" +

@@ -2160,6 +2160,16 @@ func (m *Event) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimeUnsure {
+		i--
+		if m.TimeUnsure {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Note != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Note))
 		i--
@@ -3714,6 +3724,9 @@ func (m *Event) SizeVT() (n int) {
 	}
 	if m.Note != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Note))
+	}
+	if m.TimeUnsure {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9761,6 +9774,26 @@ func (m *Event) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeUnsure", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TimeUnsure = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -123,6 +123,9 @@ func printEvents(w io.Writer, page *v1.ListEventsResponse, asJSON bool) error {
 			fmt.Fprintf(&lines, "  expires=%s", r.GetExpiresAt().AsTime().Format(millisecondTime))
 		}
 		printFields(&lines, "tenant", r.GetTenant(), "class", r.GetClass(), "group", r.GetGroup(), "owner", r.GetOwner())
+		if e.TimeUnsure {
+			lines.WriteString("  time=unsure")
+		}
 		lines.WriteByte('\n')
 	}
 	_, err := io.WriteString(w, lines.String())

@@ -117,7 +117,8 @@ func appendData(b []byte, e *v1.Event) []byte {
 	b = appendWord(b, `,"sequence":`, e.Sequence)
 	b = appendTime(b, `,"beganAt":`, e.BeganAt)
 	b = appendText(b, `,"tenant":`, e.Tenant)
-	return append(strconv.AppendUint(append(b, `,"note":`...), uint64(e.Note), 10), '}')
+	b = strconv.AppendUint(append(b, `,"note":`...), uint64(e.Note), 10)
+	return append(strconv.AppendBool(append(b, `,"timeUnsure":`...), e.TimeUnsure), '}')
 }
 
 func appendReservation(b []byte, r *v1.Reservation) []byte {

@@ -45,6 +45,7 @@ type Event struct {
 	Sequence    uint64 // With the edge, it names the event for good. It rises by one, and leaps at a break.
 	Kind        EventKind
 	Note        Note        // Only a release has one.
+	TimeUnsure  bool        // At is only the edge's best guess, since its clock was not trusted.
 	At          unit.Time   // The edge recorded it then, which for an expiry is a little after Reservation.Expires.
 	Reservation Reservation // As the change left it, or as it stood when it ended.
 }

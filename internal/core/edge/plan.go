@@ -57,6 +57,7 @@ func (e *Edge) switchTo(a *quota.Adoption, use *usage.Table) {
 		e.state.Trusted = trusted
 		e.records.SaveState()
 	}
+	e.records.Dates = e.plan.Allows(plan.MendedFeatures)
 	e.frames.SetPlan(e.plan)
 	e.pair.SetPlan(e.plan)
 	e.frames.Mirror = e.mirror()

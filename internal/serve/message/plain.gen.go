@@ -367,6 +367,8 @@ func (w *plainWriter) event(m *headroomv1.Event) {
 	w.string(m.GetTenant())
 	w.raw(`"note":`)
 	w.uint32(m.GetNote())
+	w.raw(`"timeUnsure":`)
+	w.bool(m.GetTimeUnsure())
 	w.end('}')
 }
 

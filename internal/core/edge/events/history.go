@@ -20,7 +20,8 @@ import (
 type History struct {
 	Streams []record.Stream
 	places  map[uint64]int // Each of those is here by its id.
-	First   uint64         // The number of the oldest event that is kept.
+	datings []record.Dating
+	First   uint64 // The number of the oldest event that is kept.
 	Next    uint64
 
 	pages   []*eventPage // The first holds the event numbered first.
@@ -240,7 +241,7 @@ func (h *History) SkipTo(next uint64) {
 	for _, p := range h.pages {
 		h.drop(p)
 	}
-	*h = History{Streams: h.Streams, places: h.places, First: next, Next: next, Room: h.Room}
+	*h = History{Streams: h.Streams, places: h.places, datings: h.datings, First: next, Next: next, Room: h.Room}
 }
 
 func (h *History) ReplayNote(n record.Events) {
@@ -248,6 +249,7 @@ func (h *History) ReplayNote(n record.Events) {
 		h.SkipTo(n.Next)
 	}
 	h.setStreams(n.Streams)
+	h.datings = n.Datings
 }
 
 func (h *History) Restate(to *record.Encoder, number uint64) {

@@ -342,7 +342,8 @@ func (r *reading) show(s *stored, names *record.Names, end uint64) {
 	if r.page.Events == nil {
 		r.page.Events = r.request.Room.ForEvents(int(min(uint64(r.limit), end-s.Number)))
 	}
-	r.page.Events = append(r.page.Events, call.Event{Sequence: r.history.sequence(s.Number), Kind: s.Kind, Note: s.Note, At: s.At})
+	dating := r.history.datingOf(s.Number)
+	r.page.Events = append(r.page.Events, call.Event{Sequence: r.history.sequence(s.Number), Kind: s.Kind, Note: s.Note, At: s.At.Add(dating.Later), TimeUnsure: dating.Unsure})
 	to := &r.page.Events[len(r.page.Events)-1].Reservation
 	Present(names, to, r.texts.Keep(s.text, cap(r.page.Events)), &s.entry)
 	to.Stranded, to.Unconfirmed = s.entry.Stranded, s.Unconfirmed

@@ -21,7 +21,7 @@ func (h *History) setStreams(streams []record.Stream) {
 
 // Note is what the log says of the events. Its first stream has had one, and so has a volume that leads on to the earlier streams.
 func (h *History) Note() record.Events {
-	n := record.Events{Next: h.Next, Streams: h.Streams}
+	n := record.Events{Next: h.Next, Streams: h.Streams, Datings: h.datings}
 	if len(h.Streams) > mostStreams {
 		latest := h.Streams[len(h.Streams)-mostStreams+1:]
 		n.Streams = append([]record.Stream{h.Streams[h.streamOf(latest[0].First-1)]}, latest...)

@@ -138,7 +138,15 @@ func (list *Witnesses) Of(g wire.Group) wire.Witness {
 // Events says where the events stand. They are numbered from 1 by their places in the log, which a break uses again.
 type Events struct {
 	Next    uint64   `pb:"1"`
-	Streams []Stream `pb:"2"` // Oldest first.
+	Streams []Stream `pb:"2"`           // Oldest first.
+	Datings []Dating `pb:"3" since:"9"` // Oldest first. The times of the events before them are sure.
+}
+
+// Dating says how sure the times of the events are, from one on and until the next Dating.
+type Dating struct {
+	First  uint64        `pb:"1" since:"9"`
+	Unsure bool          `pb:"2" since:"9"`
+	Later  time.Duration `pb:"3" since:"9"` // They probably happened so much later than the log says.
 }
 
 // Stream is the events of one incarnation.

@@ -33,6 +33,7 @@ type Store struct {
 	ChangedAccounts func() record.Accounts // It returns the parts that the next frame must have.
 
 	Branch uint64 // Unless it is zero, the next event begins a stream of this name.
+	Dates  bool   // The feature version lets the log say that an event's time is unsure.
 }
 
 // BeginEra lets the records from here on be read without any before them, as at a base or a start.
@@ -62,6 +63,11 @@ func (rec *Store) RecordEvent(k book.Key, v book.Event, text []byte, entry book.
 		rec.Branch = 0
 	}
 	now := rec.clock.Now()
+	if rec.Dates {
+		if news := rec.History.Date(!rec.clock.Trusted(), rec.clock.Latest().Sub(now)); news != nil {
+			rec.enc.Note(record.NoteEvents, news)
+		}
+	}
 	if v.Ends() && rec.Book.Stated(k) {
 		rec.enc.EndEvent(now, k, v)
 	} else {

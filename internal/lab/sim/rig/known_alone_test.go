@@ -9,7 +9,6 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
-	"headroom/internal/lab/sim/check"
 )
 
 // In these stories an edge boots while it is cut off. All are expected to fail.
@@ -51,26 +50,6 @@ func TestKnownIssueARestartBeforeTheDowntimeIsMeasuredLosesTheQuota(t *testing.T
 		heal()
 		c.Run(3 * time.Second)
 		c.promiseRenewal()
-	})
-}
-
-// Until the downtime is measured, the edge's time runs on from its log's last write.
-func TestKnownIssueAReleaseAtAnEdgeThatIsAloneIsDatedTooEarly(t *testing.T) {
-	knownBreach(t, outposts(plan.TrustUnset), check.Shortened, func(s *stage, cut bool) {
-		c := s.outpost()
-		if cut {
-			c.cutOff()
-		}
-		c.m.PowerOff()
-		c.Run(12 * time.Second)
-		c.StartOn(c.m)
-		c.Run(aloneWithin)
-		sent := c.Time()
-		c.ask(c.id, call.Request{Op: call.Release, ID: c.film.ID})
-		c.HealAll()
-		c.within(5*time.Second, "the edge is ready", c.ready(c.id))
-		events, _ := c.readOn(c.id, call.EventCursor{})
-		c.promise(events[len(events)-1].At > sent.Add(-time.Second), check.Shortened, "the event is dated before its Release was sent")
 	})
 }
 

@@ -103,8 +103,8 @@ func TestTheTwoDirectionsOfACallMoveTogether(t *testing.T) {
 		}
 		return net
 	}
-	const count, rate = 1200, 5 * unit.Mbps
-	scriptOn(t, twoWays, 2, func(s *stage) {
+	const count, rate = 3000, 2 * unit.Mbps
+	scriptOn(t, twoWays, 1, func(s *stage) {
 		var earlier []call.Request
 		for range 2 * count {
 			earlier = append(earlier, s.admitted(0, "tv", 1, "down"))
