@@ -1586,11 +1586,12 @@ components:
             title: Kind
             type: string
         headroom.v1.Limit:
-            description: Limit is a bound that the topology puts on what somebody may hold on one link of an edge.
+            description: Limit is a bound on what somebody may hold at an edge.
             enum:
                 - LIMIT_UNSPECIFIED
                 - LIMIT_OWNER
                 - LIMIT_TENANT
+                - LIMIT_EDGE
             title: Limit
             type: string
         headroom.v1.Link:

@@ -105,7 +105,7 @@ func (Reason) EnumDescriptor() ([]byte, []int) {
 	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{0}
 }
 
-// Limit is a bound that the topology puts on what somebody may hold on one link of an edge.
+// Limit is a bound on what somebody may hold at an edge.
 type Limit int32
 
 const (
@@ -114,6 +114,9 @@ const (
 	Limit_LIMIT_OWNER Limit = 1
 	// The tenant's edge_limit.
 	Limit_LIMIT_TENANT Limit = 2
+	// The edge's memory or log, or the tenant's share of either. Only an Ensure that changes a live id is rejected so,
+	// since it still renews the old terms. Any other call gets an error.
+	Limit_LIMIT_EDGE Limit = 3
 )
 
 // Enum value maps for Limit.
@@ -122,11 +125,13 @@ var (
 		0: "LIMIT_UNSPECIFIED",
 		1: "LIMIT_OWNER",
 		2: "LIMIT_TENANT",
+		3: "LIMIT_EDGE",
 	}
 	Limit_value = map[string]int32{
 		"LIMIT_UNSPECIFIED": 0,
 		"LIMIT_OWNER":       1,
 		"LIMIT_TENANT":      2,
+		"LIMIT_EDGE":        3,
 	}
 )
 
@@ -3587,11 +3592,13 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x10REASON_LINK_DOWN\x10\x06\x12\x0f\n" +
 	"\vREASON_KEPT\x10\a\x12\x15\n" +
 	"\x11REASON_OVER_LIMIT\x10\b\x12\x1a\n" +
-	"\x16REASON_REJECTED_BEFORE\x10\t*A\n" +
+	"\x16REASON_REJECTED_BEFORE\x10\t*Q\n" +
 	"\x05Limit\x12\x15\n" +
 	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vLIMIT_OWNER\x10\x01\x12\x10\n" +
-	"\fLIMIT_TENANT\x10\x02*\x85\x01\n" +
+	"\fLIMIT_TENANT\x10\x02\x12\x0e\n" +
+	"\n" +
+	"LIMIT_EDGE\x10\x03*\x85\x01\n" +
 	"\aGapKind\x12\x18\n" +
 	"\x14GAP_KIND_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11GAP_KIND_NOT_KEPT\x10\x01\x12\x16\n" +

@@ -98,6 +98,7 @@ var reasonsInWords = map[v1.Reason]string{
 var limitsInWords = map[v1.Limit]string{
 	v1.Limit_LIMIT_OWNER:  "the owner would hold more of it than the topology's owner_limit",
 	v1.Limit_LIMIT_TENANT: "the tenant would hold more of it than its edge_limit",
+	v1.Limit_LIMIT_EDGE:   "the memory or the log of the edge has no room for the change",
 }
 
 // whyRejected says what is the matter with a rejection's link.

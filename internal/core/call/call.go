@@ -198,6 +198,7 @@ type Limit uint8
 const (
 	OwnerLimit Limit = iota + 1
 	TenantLimit
+	EdgeLimit // It is the edge's memory or log, or the tenant's share of either.
 )
 
 // Reservation is a live reservation as it now stands.

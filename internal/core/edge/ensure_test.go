@@ -91,6 +91,24 @@ func TestARejectedChangeRenewsTheOldTermsAndItsRepeatMovesNothing(t *testing.T) 
 	c.expect(call.OK, wish(6, "alt", 200*mbps))
 }
 
+func TestAViewerWhoChangesChannelOnAFullLogIsRenewedEitherWay(t *testing.T) {
+	c := newCluster(t, network{edges: 3})
+	fitted := c.limitDisk(3 << 20)
+	on := func(group string) func(*call.Request) { return func(r *call.Request) { r.Group = group } }
+	c.must(0, wish(1, "tv", 1, on("channel-7")))
+	c.fillDisk(fitted, hour)
+	c.Run(time.Second)
+	old := c.must(0, wish(2, "tv", 1, on("channel-8")))
+	for _, reason := range []call.Reason{call.OverLimit, call.RejectedBefore} {
+		c.Run(time.Second)
+		a := c.expect(call.Rejected, wish(3, "tv", 1, on("a channel with a longer name")))
+		if a.Reason != reason || a.Standing == nil || a.Standing.Group != old.Group || a.Standing.Expires <= old.Expires {
+			t.Fatalf("%+v is left as %+v by %+v", old, a.Standing, a)
+		}
+		old = *a.Standing
+	}
+}
+
 func TestARepeatRaisesAnAdaptiveStreamButNeverMovesIt(t *testing.T) {
 	c := newCluster(t, network{})
 	adaptive := wish(1, "bare", 0, hasty, atRates(600*mbps, 1))

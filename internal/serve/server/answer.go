@@ -46,7 +46,7 @@ var reasons = [...]v1.Reason{
 	call.RejectedBefore: v1.Reason_REASON_REJECTED_BEFORE,
 }
 
-var limitKinds = [...]v1.Limit{call.OwnerLimit: v1.Limit_LIMIT_OWNER, call.TenantLimit: v1.Limit_LIMIT_TENANT}
+var limitKinds = [...]v1.Limit{call.OwnerLimit: v1.Limit_LIMIT_OWNER, call.TenantLimit: v1.Limit_LIMIT_TENANT, call.EdgeLimit: v1.Limit_LIMIT_EDGE}
 
 var gapKinds = [...]v1.GapKind{
 	call.NotKept:       v1.GapKind_GAP_KIND_NOT_KEPT,

@@ -27,6 +27,7 @@ type choice struct {
 	gives fields // Its option has these. The rest are the reservation's.
 	stays bool   // It is stranded, and is extended where it lies so that it outlives those that give way for it.
 
+	wished   bool      // It is an Ensure's change of a live id, which is renewed if this is rejected.
 	optional bool      // If all are refused, its request renews the reservation as it is.
 	raisable bool      // It is a new id's, and a repeat of its Ensure can raise it to the first choice.
 	lowest   unit.Kbps // Unless this is zero, its request can do with so much until a repeat raises it.
@@ -42,7 +43,7 @@ func (d *Desk) choiceFrom(k book.Key, entry book.Entry) *choice {
 	c := &d.choices[0]
 	c.Entry, c.Text = entry, append(c.Text[:0], d.Text(k)...)
 	c.Holding, c.SentHome, c.stays, c.gives = d.HoldingOf(c.Text, &entry), false, false, 0
-	c.optional, c.raisable, c.lowest = false, false, 0
+	c.wished, c.optional, c.raisable, c.lowest = false, false, false, 0
 	return c
 }
 
@@ -114,7 +115,7 @@ func putStrandedLast(choices []choice) {
 }
 
 func (d *Desk) fillChoice(c *choice, r *call.Request, o *call.Option, given *defaults, mayStay bool) (refusal *call.Answer) {
-	c.optional, c.raisable, c.lowest = false, false, 0
+	c.wished, c.optional, c.raisable, c.lowest = false, false, false, 0
 	c.Entry, c.Holding, c.SentHome, c.stays = given.entry, charge.Holding{Route: given.route, Rate: given.entry.Rate}, false, false
 	if o.Rate != 0 {
 		c.Rate = o.Rate
@@ -275,7 +276,7 @@ func (d *Desk) barred(k book.Key, c *choice, was *charge.Holding, old book.Entry
 		return refusal
 	}
 	if old.Rate != 0 && !d.affords(c, &old) {
-		return d.outOfMemory()
+		return d.unaffordable(c)
 	}
 	return d.leaveRoomForTheForgotten(c, was)
 }

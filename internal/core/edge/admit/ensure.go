@@ -213,7 +213,7 @@ func (d *Desk) listWished(r *call.Request, wish book.Wish, k book.Key, old *book
 	}
 	for i := range choices {
 		c := &choices[i]
-		if c.gives = allFields; d.changedBy(k, c, old) != 0 {
+		if c.gives, c.wished = allFields, true; d.changedBy(k, c, old) != 0 {
 			c.Entry.Revision, c.Entry.Asked = old.Revised().Next(d.revisionTime()), 0
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/fair"
 	"headroom/internal/core/unit"
 )
@@ -37,24 +38,43 @@ func (d *Desk) MemoryFull() bool { return d.Footprint(d.Usage) >= d.Room }
 
 // withinShare reports whether a rule lets a tenant have more of both the memory and the log.
 func (d *Desk) withinShare(tenant unit.Tenant, allows func(held, free int) bool) bool {
-	if !d.Router.Plan.HasTenants() {
-		return true
-	}
-	memory, log := d.Burden(tenant)
-	return allows(memory, d.Room-d.Footprint(d.Usage)) && allows(log, d.Disk.RoomLeft())
+	memory, log := d.withinShares(tenant, allows)
+	return memory && log
 }
 
-// affords reports whether there is memory for a choice to take the place of a live entry. Changes of rate and of
-// expiry are paid for in advance.
+func (d *Desk) withinShares(tenant unit.Tenant, allows func(held, free int) bool) (ofMemory, ofLog bool) {
+	if !d.Router.Plan.HasTenants() {
+		return true, true
+	}
+	memory, log := d.Burden(tenant)
+	return allows(memory, d.Room-d.Footprint(d.Usage)), allows(log, d.Disk.RoomLeft())
+}
+
+// affords reports whether there is memory and disk for a choice to take the place of a live entry. Changes of rate and of
+// expiry are paid for in advance, and the sums of groups and owners take no disk.
 func (d *Desk) affords(c *choice, old *book.Entry) bool {
+	tenant := func() unit.Tenant { return unit.Tenant(book.TenantOf(c.Text, &c.Entry)) }
 	switch {
 	case c.Entry.GroupLen > old.GroupLen:
 	case c.Route.Filed && !d.AddsHoldings(&c.Change, old) && (c.Entry.GroupLen == 0 || c.Group.Exists() && !d.Usage.Widens(c.Group.Key, c.Route.Span)):
 		return true
 	case c.SentHome:
 		return d.Footprint(d.Usage) < d.Room+d.Room/movePart
+	case c.Route.Filed:
+		ofMemory, _ := d.withinShares(tenant(), fair.Allows)
+		return ofMemory && !d.MemoryFull()
 	}
-	return !d.crowded(unit.Tenant(book.TenantOf(c.Text, &c.Entry)))
+	return !d.crowded(tenant())
+}
+
+// unaffordable refuses such a choice. An Ensure is rejected, since an error would say that it has renewed nothing.
+func (d *Desk) unaffordable(c *choice) *call.Answer {
+	if !c.wished {
+		return d.outOfMemory()
+	}
+	a := c.Route.Shares[0].Rejection(call.OverLimit, quota.RetryLater)
+	a.Limit, a.Class = call.EdgeLimit, ""
+	return a
 }
 
 func (d *Desk) outOfMemory() *call.Answer {
