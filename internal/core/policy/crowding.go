@@ -77,9 +77,10 @@ func (c *Crowding) beginCuts(rank int) {
 func (c *Crowding) answer() {
 	kept, reach := c.keptFrom(), c.reach()
 	excess := kept > 0 || c.total(used, c.Classes)+c.Frozen > c.Capacity
+	back := c.pardons()
 	for i := range c.Edges {
 		e := &c.Edges[i]
-		e.Relief, e.cut = &Relief{Excess: excess, Cut: e.cut, Kept: kept}, nil
+		e.Relief, e.cut = &Relief{Excess: excess, Cut: e.cut, Kept: kept, Back: back[i]}, nil
 		if e.Census.Waits {
 			e.Relief.Reach = slices.Clone(reach)
 			for rank := range reach {

@@ -26,6 +26,7 @@ type ClassUse struct {
 	Renews   bool      `pb:"5"` // Something loose has been renewed, so more renewals are likely to come.
 	Lots     []Lot     `pb:"6" since:"6"`
 	Joined   bool      `pb:"7" since:"7"` // New members ask for a stream that is loose.
+	Least    unit.Kbps `pb:"8" since:"9"` // Nothing that has been refused takes less.
 }
 
 // Lot is an edge's reservations and streams of one class whose ends would each free the same amount.
@@ -52,7 +53,7 @@ func (u ClassUse) loose() unit.Kbps {
 }
 
 func (u ClassUse) equal(o ClassUse) bool {
-	return u.Used == o.Used && u.Refused == o.Refused && u.Grain == o.Grain && u.Stranded == o.Stranded && u.Renews == o.Renews && u.Joined == o.Joined && slices.Equal(u.Lots, o.Lots)
+	return u.Used == o.Used && u.Refused == o.Refused && u.Least == o.Least && u.Grain == o.Grain && u.Stranded == o.Stranded && u.Renews == o.Renews && u.Joined == o.Joined && slices.Equal(u.Lots, o.Lots)
 }
 
 // Equal reports whether two censuses say the same. Either may be nil.
@@ -82,10 +83,11 @@ func (c *Census) class(rank int) ClassUse {
 
 // Relief is what a steward asks of an edge on such a link. The zero Relief asks only for its Census.
 type Relief struct {
-	Excess bool        `pb:"1"` // The room is still lacking, so whatever has been refused stays so.
-	Cut    *Cut        `pb:"2"` // It is nil if no more need be refused.
-	Kept   int         `pb:"3"` // If it is not zero, the classes from this rank on take no more of the link.
-	Reach  []unit.Kbps `pb:"4"` // For an edge that Waits: each class could get this much there, if all lesser ones gave way.
+	Excess bool        `pb:"1"`           // The room is still lacking, so whatever has been refused stays so.
+	Cut    *Cut        `pb:"2"`           // It is nil if no more need be refused.
+	Kept   int         `pb:"3"`           // If it is not zero, the classes from this rank on take no more of the link.
+	Reach  []unit.Kbps `pb:"4"`           // For an edge that Waits: each class could get this much there, if all lesser ones gave way.
+	Back   []unit.Kbps `pb:"5" since:"9"` // By rank, the refused may renew until so much of their class stays.
 }
 
 // Cut says which renewals an edge is to refuse. It names what may stay and not what must go,
@@ -107,7 +109,7 @@ type LotCut struct {
 
 // Equal reports whether two reliefs ask for the same. Either may be nil.
 func (r *Relief) Equal(o *Relief) bool {
-	return r == o || r != nil && o != nil && r.Cut.equal(o.Cut) && r.Excess == o.Excess && r.Kept == o.Kept && slices.Equal(r.Reach, o.Reach)
+	return r == o || r != nil && o != nil && r.Cut.equal(o.Cut) && r.Excess == o.Excess && r.Kept == o.Kept && slices.Equal(r.Reach, o.Reach) && slices.Equal(r.Back, o.Back)
 }
 
 func (c *Cut) equal(o *Cut) bool {

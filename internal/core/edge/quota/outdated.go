@@ -20,7 +20,7 @@ func (s *Share) outdate(now unit.Mono) {
 		return
 	}
 	y, rest := s.yielding, s.relief()
-	rest.Cut = nil
+	rest.Cut, rest.Back = nil, nil
 	y.asked, y.recalled, y.outdated, y.lapsesAt = &rest, nil, true, cmp.Or(y.lapsesAt, now.Add(outdatedGrace))
 }
 

@@ -203,19 +203,20 @@ func (q *Accounts) mayOverfill(s *Share, rank int) bool {
 }
 
 // GiveWay decides whether a renewal at some rate is refused on any of its shares.
-// It then counts toward all that its link lacks, and toward any other link on which its class is giving way.
+// It then counts toward all that its link lacks, and toward any other link on which its class is giving way or which may pardon others for it.
 func (q *Accounts) GiveWay(shares []*Share, g Giver, rate unit.Kbps) (refusal *call.Answer) {
 	refuses := func(s *Share) bool {
 		r := s.relief()
-		return q.Refusal(s, g) != nil || r.Excess && r.Cut != nil && r.Cut.Refuses(g.rank, q.frees(s, g, rate), q.useOf(s, g.rank))
+		return q.Refusal(s, g) != nil && !q.pardoned(s, g, rate) || r.Excess && r.Cut != nil && r.Cut.Refuses(g.rank, q.frees(s, g, rate), q.useOf(s, g.rank))
 	}
 	i := slices.IndexFunc(shares, refuses)
 	if i < 0 || g.rank < policy.FirstToGiveWay(len(q.plan.Classes)) {
+		q.takeBack(shares, g)
 		return nil
 	}
 	links := []*Share{shares[i].Of}
 	for _, s := range shares {
-		if cut := s.relief().Cut; cut != nil && g.rank >= cut.Rank {
+		if cut := s.relief().Cut; cut != nil && g.rank >= cut.Rank || q.mayPardonFor(s, g) {
 			links = append(links, s.Of)
 		}
 	}
@@ -315,7 +316,9 @@ func (q *Accounts) census(s *Share) *policy.Census {
 	}
 	c := &policy.Census{Standby: s.cushionWanted, Waits: waits}
 	for rank := range max(len(q.plan.Classes), 1) {
-		c.Classes = append(c.Classes, q.useOf(s, rank))
+		u := q.useOf(s, rank)
+		u.Least = q.leastRefused(s, rank)
+		c.Classes = append(c.Classes, u)
 	}
 	return c
 }

@@ -472,7 +472,7 @@ func TestAStatementWithNoReliefEndsNoRefusalWhileTheLinkDrains(t *testing.T) {
 	})
 }
 
-func TestKnownIssueASessionGivesWayInVainWhileAnotherEdgeIsAway(t *testing.T) {
+func TestASessionThatWasRefusedWhileAnotherEdgeWasAwayRenewsOnceItHasReturned(t *testing.T) {
 	scriptOn(t, ranked, 1, func(s *stage) {
 		edges := s.Others(s.leaderOf(core))
 		small, large := s.sessions(1, "tv", "out", unit.Gbps, edges[0]), s.sessions(1, "tv", "out", 4*unit.Gbps, edges[0])
@@ -483,8 +483,8 @@ func TestKnownIssueASessionGivesWayInVainWhileAnotherEdgeIsAway(t *testing.T) {
 		s.Run(3 * time.Second)
 		renewed, _ := s.keepExtending(time.Millisecond, small)
 		s.Start(edges[1])
-		if s.Run(3 * sessionTTL); renewed > 0 || s.Lives(small[0]) || s.Lives(large[0]) {
-			s.t.Error("only one has given way")
+		if s.Run(3 * sessionTTL); renewed > 0 || !s.Lives(small[0]) || s.Lives(large[0]) {
+			s.t.Errorf("the small one was renewed %d times at first; whether it lives is %t, and the large one %t", renewed, s.Lives(small[0]), s.Lives(large[0]))
 		}
 	})
 }
