@@ -67,7 +67,7 @@ func TestSessionsGiveWayOnceForAStreamWithTwoProtections(t *testing.T) {
 func TestKnownIssueSessionsGiveWayInVainForAStreamWithTwoRates(t *testing.T) {
 	for least, want := range map[unit.Kbps]int{300 * mbps: 20, 100 * mbps: 30} {
 		c := newClusterWithTwoProtections(t)
-		for _, rate := range []unit.Kbps{least, 300 * mbps} {
+		for _, rate := range []unit.Kbps{300 * mbps, least} {
 			c.must(0, c.reserve("a", rate, inClass("call"), inGroup("news"), lasting(time.Minute)))
 		}
 		if gone := len(c.cutBesideTV(90)); gone != want {

@@ -6,7 +6,7 @@ var outageBugs = []bug{
 	{"a lesser class takes its turn whatever the steward says", check.WrongWay, "TestClassesMoveInTurnThoughOneEdgeIsSlow",
 		"edge/quota/outlook.go", "case a.outlook.others.Lets(rank):", "case BUG || a.outlook.others.Lets(rank):"},
 	{"an edge counts only its own reservations past a planned start", check.WrongWay, "TestRoomIsKeptOnlyFromWhatOutlastsThePlannedStart",
-		"edge/quota/outlook.go", "case own+f.others.At(besideUpTo) <= f.Capacity:", "case own+f.others.At(besideUpTo) <= f.Capacity, BUG && own <= f.Capacity:"},
+		"edge/quota/outlook.go", "case all <= f.Capacity:", "case all <= f.Capacity, BUG && own <= f.Capacity:"},
 	{"a planned outage keeps room that nobody needs", check.WrongWay, "TestAPlannedOutageStrandsNothingAndWastesNoRoom",
 		"steward/outlook.go", "= sums[rank] - own.UpTo.At(rank)\n", "= sums[rank] - own.UpTo.At(rank)\n				if BUG { others[i].UpTo[rank] = sums[rank] }\n"},
 	{"a steward takes every edge to have heard of a link's state", check.Overbooked, "TestAProtectListKeepsRoomForAnEdgeThatHasNotHeardOfALinksState",
