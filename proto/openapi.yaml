@@ -688,7 +688,9 @@ components:
                 timeUnsure:
                     description: No other node had confirmed the edge's time, as after a reboot while it is cut off. `at` is then only as right as its wall clock.
                     title: time_unsure
-                    type: boolean
+                    type:
+                        - boolean
+                        - "null"
             title: Event
             type: object
         headroom.v1.ExtendRequest:

@@ -2677,7 +2677,7 @@ type Event struct {
 	// Set with KIND_RELEASED, if the Release that ended it had one.
 	Note uint32 `protobuf:"varint,7,opt,name=note,proto3" json:"note,omitempty"`
 	// No other node had confirmed the edge's time, as after a reboot while it is cut off. `at` is then only as right as its wall clock.
-	TimeUnsure    bool `protobuf:"varint,8,opt,name=time_unsure,json=timeUnsure,proto3" json:"time_unsure,omitempty"`
+	TimeUnsure    *bool `protobuf:"varint,8,opt,name=time_unsure,json=timeUnsure,proto3,oneof" json:"time_unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2762,8 +2762,8 @@ func (x *Event) GetNote() uint32 {
 }
 
 func (x *Event) GetTimeUnsure() bool {
-	if x != nil {
-		return x.TimeUnsure
+	if x != nil && x.TimeUnsure != nil {
+		return *x.TimeUnsure
 	}
 	return false
 }
@@ -3530,7 +3530,7 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.headroom.v1.GapKindR\x04kind\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x04R\x04last\x12\x16\n" +
-	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"\xb6\x02\n" +
+	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"\xcb\x02\n" +
 	"\x05Event\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.headroom.v1.KindR\x04kind\x12*\n" +
 	"\x02at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12:\n" +
@@ -3538,9 +3538,10 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x125\n" +
 	"\bbegan_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\abeganAt\x12\x16\n" +
 	"\x06tenant\x18\x06 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04note\x18\a \x01(\rR\x04note\x12\x1f\n" +
-	"\vtime_unsure\x18\b \x01(\bR\n" +
-	"timeUnsure\"}\n" +
+	"\x04note\x18\a \x01(\rR\x04note\x12$\n" +
+	"\vtime_unsure\x18\b \x01(\bH\x00R\n" +
+	"timeUnsure\x88\x01\x01B\x0e\n" +
+	"\f_time_unsure\"}\n" +
 	"\fBatchRequest\x126\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x16.headroom.v1.OperationR\n" +
@@ -3815,6 +3816,7 @@ func file_headroom_v1_admission_proto_init() {
 	}
 	file_headroom_v1_admission_proto_msgTypes[22].OneofWrappers = []any{}
 	file_headroom_v1_admission_proto_msgTypes[23].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[25].OneofWrappers = []any{}
 	file_headroom_v1_admission_proto_msgTypes[26].OneofWrappers = []any{}
 	file_headroom_v1_admission_proto_msgTypes[27].OneofWrappers = []any{}
 	file_headroom_v1_admission_proto_msgTypes[28].OneofWrappers = []any{

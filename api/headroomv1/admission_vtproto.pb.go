@@ -2160,9 +2160,9 @@ func (m *Event) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.TimeUnsure {
+	if m.TimeUnsure != nil {
 		i--
-		if m.TimeUnsure {
+		if *m.TimeUnsure {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -3725,7 +3725,7 @@ func (m *Event) SizeVT() (n int) {
 	if m.Note != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Note))
 	}
-	if m.TimeUnsure {
+	if m.TimeUnsure != nil {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -9793,7 +9793,8 @@ func (m *Event) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.TimeUnsure = bool(v != 0)
+			b := bool(v != 0)
+			m.TimeUnsure = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

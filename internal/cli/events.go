@@ -123,7 +123,7 @@ func printEvents(w io.Writer, page *v1.ListEventsResponse, asJSON bool) error {
 			fmt.Fprintf(&lines, "  expires=%s", r.GetExpiresAt().AsTime().Format(millisecondTime))
 		}
 		printFields(&lines, "tenant", r.GetTenant(), "class", r.GetClass(), "group", r.GetGroup(), "owner", r.GetOwner())
-		if e.TimeUnsure {
+		if e.GetTimeUnsure() {
 			lines.WriteString("  time=unsure")
 		}
 		lines.WriteByte('\n')

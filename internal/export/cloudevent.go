@@ -118,7 +118,10 @@ func appendData(b []byte, e *v1.Event) []byte {
 	b = appendTime(b, `,"beganAt":`, e.BeganAt)
 	b = appendText(b, `,"tenant":`, e.Tenant)
 	b = strconv.AppendUint(append(b, `,"note":`...), uint64(e.Note), 10)
-	return append(strconv.AppendBool(append(b, `,"timeUnsure":`...), e.TimeUnsure), '}')
+	if e.TimeUnsure != nil {
+		b = strconv.AppendBool(append(b, `,"timeUnsure":`...), *e.TimeUnsure)
+	}
+	return append(b, '}')
 }
 
 func appendReservation(b []byte, r *v1.Reservation) []byte {

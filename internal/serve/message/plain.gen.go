@@ -367,8 +367,10 @@ func (w *plainWriter) event(m *headroomv1.Event) {
 	w.string(m.GetTenant())
 	w.raw(`"note":`)
 	w.uint32(m.GetNote())
-	w.raw(`"timeUnsure":`)
-	w.bool(m.GetTimeUnsure())
+	if m != nil && m.TimeUnsure != nil {
+		w.raw(`"timeUnsure":`)
+		w.bool(m.GetTimeUnsure())
+	}
 	w.end('}')
 }
 

@@ -22,7 +22,9 @@ type shownEvent struct {
 func (s *shownEvent) show(e *call.Event, p *plan.Plan) *v1.Event {
 	m := &s.event
 	m.Kind, m.At, m.Sequence, m.Tenant = kinds[e.Kind], setTime(&s.at, e.At), e.Sequence, string(e.Reservation.Tenant)
-	m.Note, m.TimeUnsure = uint32(e.Note), e.TimeUnsure
+	if m.Note, m.TimeUnsure = uint32(e.Note), nil; e.TimeUnsure {
+		m.TimeUnsure = new(true)
+	}
 	m.Reservation = &s.reservation.show(&e.Reservation, p).reservation
 	if m.BeganAt = nil; e.Kind.Ends() && e.Reservation.Began != 0 {
 		m.BeganAt = setTime(&s.began, e.Reservation.Began)
