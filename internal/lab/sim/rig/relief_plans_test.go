@@ -103,7 +103,7 @@ func TestTheTwoDirectionsOfACallMoveTogether(t *testing.T) {
 		}
 		return net
 	}
-	const count, rate = 3000, 2 * unit.Mbps
+	const count, rate = 6000, unit.Mbps
 	scriptOn(t, twoWays, 1, func(s *stage) {
 		var earlier []call.Request
 		for range 2 * count {
