@@ -26,6 +26,8 @@ Only the last row was built.
 
 **A wrong guess.** The first form failed the story of two links. A session that the detour refused counted as going on the core only while the core still asked for refusals, so the core never saw a surplus. It now counts on every lowered link that it crosses.
 
+Chaos also caught a census that depended on the order of a map, since a refused member of a group can free nothing.
+
 ## What it costs
 
 It needs feature version 9. A census has one more figure for each class that has refusals. A pardon can keep a link over its capacity for longer, if the session that goes in its place expires later.

@@ -14,6 +14,8 @@
 | A time and a flag in each event | It changes the records and the volumes, and volumes are ordered and aged by their events' times. |
 | Correct the times once the downtime is measured | A second power loss makes that impossible, and a repeat of an event would differ from the first. |
 
+**A checker changed.** Chaos demanded that no event is dated before the one that it follows, and seed 37 failed that. A guess from a fast wall clock can lie ahead of later events, and a reader may have had it already. Chaos now demands that no event is dated before the last one whose time is sure. The guess stays 50 to 200 ms behind the wall clock, so a sound one keeps the order.
+
 **Cost.** Each event pays one comparison. It needs feature version 9. The list has the last 256 changes, which are at least 128 starts, and older events show the logged time again.
 
 **Test.** `TestAReleaseAtAnEdgeThatIsAloneIsDatedByItsWallClockAndMarked`.

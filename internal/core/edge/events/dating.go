@@ -21,9 +21,10 @@ func (h *History) Date(unsure bool, later time.Duration) *record.Events {
 	if len(h.datings) > 0 {
 		last = h.datings[len(h.datings)-1]
 	}
-	if last.Unsure == unsure && (last.Later-later).Abs() < clock.Tolerance {
+	if last.Unsure == unsure && last.Later <= later && later-last.Later < clock.Tolerance {
 		return nil
 	}
+	later = max(later-clock.Accuracy, 0) // So a sound wall clock dates no event after those that follow it.
 	h.datings = append(slices.Clip(h.datings[max(len(h.datings)+1-mostDatings, 0):]), record.Dating{First: h.Next, Unsure: unsure, Later: later})
 	return new(h.Note())
 }

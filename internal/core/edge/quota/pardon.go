@@ -41,7 +41,7 @@ func (q *Accounts) leastRefused(s *Share, rank int) (least unit.Kbps) {
 		return 1
 	default:
 		for l := range y.byLot {
-			if l.rank == rank {
+			if l.rank == rank && l.size > 0 {
 				least = min(cmp.Or(least, l.size), l.size)
 			}
 		}

@@ -144,7 +144,7 @@ func (c *Checker) checkThinned(o *op, page *call.Page) {
 	for i, event := range page.Events {
 		c.noteSequence(o, event)
 		given[event.Sequence] = true
-		if i > 0 && (event.Sequence <= page.Events[i-1].Sequence || event.At < page.Events[i-1].At) {
+		if i > 0 && (event.Sequence <= page.Events[i-1].Sequence || event.At < page.Events[i-1].At && !page.Events[i-1].TimeUnsure) {
 			c.Fail(BadEvents, "n%d shows %+v after %+v", o.edge.id, event, page.Events[i-1])
 		}
 	}
@@ -238,6 +238,13 @@ func (c *Checker) MayBeginAt(id unit.NodeID, sequence uint64) bool {
 	return c.plan.ReusesID(id) && !slices.ContainsFunc(c.edge(id).incarnations, precedes)
 }
 
+// lastSure is the time of the last event before one whose time is not marked as a guess. A guess from a fast wall clock can lie ahead of later events.
+func (v *eventRecord) lastSure(before uint64) unit.Time {
+	for before--; v.shown[before].TimeUnsure; before-- {
+	}
+	return v.shown[before].At
+}
+
 // play goes through the events that have been shown, as far as they have no gap.
 func (c *Checker) play(in *incarnation) {
 	v := &in.events
@@ -246,7 +253,7 @@ func (c *Checker) play(in *incarnation) {
 		event := v.shown[v.next].Event
 		id := event.Reservation.ID
 		switch _, live := v.live[id]; {
-		case event.At < v.shown[v.next-1].At:
+		case event.At < v.lastSure(v.next):
 			c.Fail(BadEvents, "event %d of n%d is dated before the one that it follows", v.next, in.edge.id)
 		case !in.followsInSequence(v.next):
 			c.Fail(BadEvents, "event %d of n%d has the sequence %d, after %d", v.next, in.edge.id, event.Sequence, v.shown[v.next-1].Sequence)
