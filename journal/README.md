@@ -179,6 +179,7 @@ The [bug stories](bugs/README.md) have an index of their own, and [experiments](
 - [Classes: each limit is one more link](classes.md). Keeping part of a link for important traffic, with no coordination.
 - [Fibre cuts](fibre-cuts.md). How edges learn that a link is down. **Partly superseded** by [A reservation follows its path](following-paths.md). Moving reservations is no longer special to cuts.
 - [Lesser classes give way at renewal](giving-way.md). Making room on a link by refusing renewals.
+- [A surplus of refusals goes back](pardons.md). When a refused session may renew after all.
 - [A reservation follows its path](following-paths.md). Cuts, repairs and reroutes are all one case.
 - [Atomic batches](atomic-batches.md). Admitting several operations together, or none.
 - [No silent gaps](no-silent-gaps.md). A reader always learns that it has missed events.

@@ -59,6 +59,8 @@ A restart on a full disk loses the events of the latest renewals. A tester tried
 It was undone. It cannot recall the renewals that earlier volumes have passed over, and it trades admits and ends, which are billed, for renewals that later ones replace.
 A fix needs a new kind of volume that holds only renewals, gives way before any other, and is merged with the rest when read. That changes the format, and was not built.
 
+A later reading looked for something smaller, and built nothing. Renewals could pass for a flooding tenant's events, whose volumes give way first. But a full disk keeps no volume at all, peers are offered only one of the two, and readers would be told of a flood. A backup could keep the frames that a trim frees, but a start would then have to fetch and replay a second log. The edge that stops renewing on a nearly full disk has another cause: [a log is freed only as a whole](bugs/full-disk-wedges-log.md).
+
 ## What is left
 
 - Volumes that a run made alone below feature version 9 still have no proof.

@@ -30,6 +30,7 @@ A story is listed once, under the subject of its title.
 
 ## Requests, sessions and the Go client
 
+- [A change on a full log renewed nothing](a-change-on-a-full-log-renewed-nothing.md)
 - [Forked Python workers heard each other's answers](forked-python-workers-shared-a-connection.md)
 - [A session released what it had never held](a-session-released-what-it-never-held.md)
 - [A client put its token into an error](a-client-quoted-its-token.md)
@@ -156,6 +157,9 @@ A story is listed once, under the subject of its title.
 - [After `max_ttl` is lowered, long reservations cannot follow their path](lowered-max-ttl-blocks-moves.md)
 - [An added class demoted live sessions](added-class-demotes-live-sessions.md)
 - [An edge could spend the copy with which a new class limit starts](a-new-limits-copy-could-be-spent.md)
+- [A forecast ignored class limits](a-forecast-ignored-class-limits.md)
+- [An order to give way outlived its plan](an-order-to-give-way-outlived-its-plan.md)
+- [The two directions of a call moved apart](the-directions-of-a-call-moved-apart.md)
 - [An edge's clean restart made a session give way in vain](a-clean-restart-lost-the-choice-of-who-gives-way.md)
 - [An urgent move starved beside lesser sessions](an-urgent-move-starved-beside-lesser-sessions.md)
 - [`apply --yes` replaced a link under a stranded film](apply-replaced-a-link-under-a-stranded-film.md)
@@ -560,6 +564,7 @@ A story is listed once, under the subject of its title.
 
 ## Events and watchers
 
+- [A release was dated too early](a-release-was-dated-too-early.md)
 - [A bad block in a volume failed every stop](a-bad-block-in-a-volume-failed-every-stop.md)
 - [A clean stop cut JSON watches](a-clean-stop-cut-json-watches.md)
 - [A compaction dropped events that no volume had](a-compaction-dropped-events-that-no-volume-had.md)
@@ -631,6 +636,8 @@ A story is listed once, under the subject of its title.
 - [NATS could lose events unnoticed](nats-lost-events-unnoticed.md)
 - [No export started once the steward machines were gone](no-export-starts-once-the-machines-are-gone.md)
 - [Refused events stalled every edge's export](refused-events-stalled-every-edge.md)
+- [An export renamed itself after a takeover](an-export-renamed-itself-after-a-takeover.md)
+- [Rejections went missing with no notice](rejections-went-missing-with-no-notice.md)
 - [`retire` did not wait for every export](retire-did-not-wait-for-every-export.md)
 - [`retire` forgot exports](retire-forgot-exports.md)
 - [What an export can still lose](what-an-export-can-still-lose.md)
