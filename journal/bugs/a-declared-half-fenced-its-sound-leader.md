@@ -10,8 +10,8 @@
 
 **Wrong guess: spare a leader that is still in the run in which the declared log ends.** After a fleet has been restored and started, the half that is declared next has followed that very run.
 
-**What is left.** The knowledge is in memory, so a leader that has restarted since the restore still breaks. The boot mark could carry it over a crash. A restored fleet would go unfenced if each half in turn also lost frames that it had synced, just before its declaration.
+**What is left.** The knowledge was first only in memory. The boot mark now carries it over a restart, from when the two part, but a leader that has rebooted since the restore still breaks. The log could carry it further, but a restored disk would then bear witness for itself: of two halves that went back, the later snapshot would excuse the earlier. A restored fleet would go unfenced if each half in turn also lost frames that it had synced, just before its declaration.
 
 **Cost.** None.
 
-**Tests.** `TestADeclaredHalfThatItsLeaderSawGoBackFencesNothing`, which failed without the fix, and `TestKnownIssueADeclaredHalfFencesALeaderThatHasRestartedSince`.
+**Tests.** `TestADeclaredHalfThatItsLeaderSawGoBackFencesNothing` and `TestADeclaredHalfFencesNoLeaderThatHasOnlyRestartedSince` failed without their fixes. `TestKnownIssueADeclaredHalfFencesALeaderThatHasRebootedSince` shows the rest. Chaos excuses no break of a process that has confirmed more, while paired, than the declared log has.

@@ -44,6 +44,7 @@ type source struct {
 	stuck   bool // It has left a fetch unanswered, and said nothing since.
 	givenUp bool
 	obscure bool // This program cannot replay its copy.
+	back    bool // A log says that it has returned since the stop that home lists.
 }
 
 // Copy is a whole log. One without frames is the disk's own, or the empty log if it ends at the zero mark.
@@ -206,11 +207,20 @@ func (s *Search) aim() {
 	}
 }
 
+// Recall takes what a log says of the backups. That is later than home's word if one has returned while home was away.
+func (s *Search) Recall(logged List) {
+	for _, l := range logged.Wanted.Backups {
+		if b := s.source(l.Node); b != nil && !l.Stopped && l.At == b.At && l.At != (unit.Mark{}) {
+			b.back = true
+		}
+	}
+}
+
 // Awaited lists the backups without which Choose cannot finish.
 func (s *Search) Awaited() (nodes []unit.NodeID) {
 	for _, b := range s.sources {
 		unknown := b.said == nil || b.said.Unsynced && s.now.Sub(b.saidAt) > unsyncedFor
-		mayHaveMore := unknown && (!b.Stopped || b.At.Compare(s.numbered(s.best)) > 0)
+		mayHaveMore := unknown && (!b.Stopped || b.back || b.At.Compare(s.numbered(s.best)) > 0)
 		if s.choosing && s.counts(b) && (mayHaveMore || s.withholds(b)) {
 			nodes = append(nodes, b.Node)
 		}

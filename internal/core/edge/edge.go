@@ -174,7 +174,7 @@ func (e *Edge) forbidResuming() {
 
 func (e *Edge) markRun() {
 	if e.isRegistered() {
-		e.env.Remember(runKey, codec.Marshal(&start.Run{Mark: e.registered, Resumable: e.resumable, Stance: e.pair.Stance}))
+		e.env.Remember(runKey, codec.Marshal(&start.Run{Mark: e.registered, Resumable: e.resumable, Stance: e.pair.Lasting()}))
 	}
 }
 

@@ -67,6 +67,13 @@ func (r *Runner) AwaitsNumber() bool {
 	return s != nil && s.Register() == nil && r.clock.Mono().Sub(r.started) > twinWait
 }
 
+// LeadsHome reports whether this node leads the edge's home. A successor could then take no number, so only asking would show it.
+func (r *Runner) LeadsHome() bool {
+	home, _ := homeIn(r.plan, r.self)
+	leader, inTouch := r.Leader(home)
+	return inTouch && leader == r.machine
+}
+
 // ShowsOften reports whether a twin must be found at once. One with a standby's name takes the leader's frames away from it.
 func (r *Runner) ShowsOften() bool { return r.awaitsTwin() || r.standby != nil }
 

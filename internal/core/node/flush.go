@@ -133,7 +133,7 @@ func (n *Node) flushAll() {
 	if n.edge != nil && n.edge.Needed() {
 		n.host.InquireAhead()
 	}
-	n.host.WeighDuty(n.stopping, n.Stalled())
+	n.host.WeighDuty(n.stopping || n.makesWay(), n.Stalled())
 	n.tellEdge()
 	r.othersAt = min(wake, n.host.Flush(n.savePlan), n.fillOutline())
 	r.settled = !n.stopping && (n.edge == nil || n.edge.Settled())

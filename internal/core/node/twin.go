@@ -25,7 +25,8 @@ const (
 type twins struct {
 	heard      map[unit.NodeID]wire.Alive
 	shownAt    unit.Mono
-	widelyAt   unit.Mono // An edge that has a predecessor, or no number, next tells all its hearers then.
+	widelyAt   unit.Mono // An edge that has a predecessor, has no number or leads its home next tells all its hearers then.
+	yieldUntil unit.Mono // An edge whose successor runs leads no steward until then.
 	supplanted bool
 }
 
@@ -58,7 +59,7 @@ func (n *Node) showAlive() unit.Mono {
 func (n *Node) twinHearers() (hearers []unit.NodeID) {
 	if n.edge != nil {
 		now := n.clock.Mono()
-		widely := (n.host.Came() >= plan.FirstFounding || n.edge.AwaitsNumber()) && now >= n.twins.widelyAt
+		widely := (n.host.Came() >= plan.FirstFounding || n.edge.AwaitsNumber() || n.edge.LeadsHome()) && now >= n.twins.widelyAt
 		if widely {
 			n.twins.widelyAt = now.Add(alivePeriod - oftenPeriod)
 		}
@@ -121,12 +122,16 @@ func (n *Node) hearTwin(m *wire.Alive) {
 	case n.edge == nil:
 		n.twins.supplanted = n.twins.supplanted || overlaps
 	case overlaps:
+		n.twins.yieldUntil = n.clock.Mono().Add(aliveFor)
 		n.edge.Supplant()
 	default:
 		n.twins.shownAt = n.clock.Mono().Add(2 * oftenPeriod) // No such word can come sooner, and each question draws the twin's messages here.
 		n.edge.AwaitTwin(m.At.Add(nextWord).Sub(n.clock.Earliest()))
 	}
 }
+
+// makesWay reports whether the node is to pass on the stewards that it leads. Its successor cannot reach a leader with its own name.
+func (n *Node) makesWay() bool { return n.clock.Mono() < n.twins.yieldUntil }
 
 // supplantedError is ErrSuperseded in a steward machine's words.
 type supplantedError struct{}

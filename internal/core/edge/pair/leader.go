@@ -51,6 +51,8 @@ const MostAhead = 1
 type Stance struct {
 	Wanted wire.Pairing `pb:"1" since:"8"`
 	Bound  bool         `pb:"2" since:"8"` // Home may list the other machine as a holder.
+
+	Had unit.Position `pb:"3" since:"9"` // The other machine is known to have synced this much.
 }
 
 // LeaderConfig is what a leader works with.
@@ -86,8 +88,7 @@ type Leader struct {
 	has     unit.Position // A log that was fit has synced this much.
 	filling bool          // The stream has replaced the standby's log, and has yet to come to a trim.
 
-	had     unit.Position // The other machine had synced this much when this process took over from it.
-	excused wire.Shift    // This shift's disk was seen to go back.
+	excused wire.Shift // This shift's disk was seen to go back.
 
 	beatAt          unit.Mono
 	silent, lagging int // For so many beats the standby has said nothing, and has not kept up.
@@ -116,12 +117,21 @@ func (l *Leader) Resume(s Stance) {
 }
 
 // TookOver is for a process that followed the other machine's log up to a mark.
-func (l *Leader) TookOver(end unit.Mark) { l.had = max(end.In(end.Run), MostAhead) - MostAhead }
+func (l *Leader) TookOver(end unit.Mark) { l.Had = max(end.In(end.Run), MostAhead) - MostAhead }
 
-// SawGoBack reports whether the other machine lacks frames which this process knows it to have synced.
+// Lasting returns the Stance as the boot mark is to have it.
+func (l *Leader) Lasting() Stance {
+	s := l.Stance
+	if s.Had = max(s.Had, l.has); !l.plan.Allows(plan.MendedFeatures) {
+		s.Had = 0
+	}
+	return s
+}
+
+// SawGoBack reports whether the other machine lacks frames which this run knows it to have synced.
 // That disk has then gone back while this machine ran, and so without this one.
 func (l *Leader) SawGoBack(m *wire.Mirrored) bool {
-	if m.End != (unit.Mark{}) && m.End.In(m.End.Run) < max(l.had, l.has) {
+	if m.End != (unit.Mark{}) && m.End.In(m.End.Run) < max(l.Had, l.has) {
 		l.excused = m.Shift
 	}
 	return l.excused == m.Shift
@@ -337,7 +347,7 @@ func (l *Leader) unpair() {
 }
 
 func (l *Leader) want(with *unit.NodeID) {
-	l.Stance, l.agreed = Stance{Wanted: wire.Pairing{Change: l.Wanted.Change + 1, With: with, From: l.Wanted.From}, Bound: true}, false
+	l.Wanted, l.Bound, l.agreed = wire.Pairing{Change: l.Wanted.Change + 1, With: with, From: l.Wanted.From}, true, false
 	if with != nil {
 		l.c.Log.Touch()
 		l.Wanted.From = l.c.Log.Latest()

@@ -338,6 +338,7 @@ func (m *Machine) crossExamine(v Verdict, log *record.State) Verdict {
 func (m *Machine) choose() phase {
 	best, final := backup.Copy{}, true
 	if m.search != nil {
+		m.search.Recall(m.out.Log.State.Backups)
 		best, final = m.search.Choose(m.c.Own.State.Lineage.Before(m.register.Heard))
 	}
 	switch {

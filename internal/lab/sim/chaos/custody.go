@@ -43,7 +43,8 @@ type custodyOf struct {
 	newest    unit.RunNumber    // Home has told of no later run.
 	keyedFrom unit.Mark         // Home has last told a start to take no copy from before this, since it could not check one.
 	pairedTo  unit.Mark         // Its leader had confirmed this much when it was last seen, and was paired. It is zero otherwise.
-	aloneTo   unit.Mark         // A plan gave it no backups when it had written so far, so its own disk is all that this is meant to have.
+	witness   witness
+	aloneTo   unit.Mark // A plan gave it no backups when it had written so far, so its own disk is all that this is meant to have.
 }
 
 // keeping is one node's part in that.

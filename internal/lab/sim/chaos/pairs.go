@@ -491,6 +491,7 @@ func (c *custody) checkMirrored(m *world.Machine, shown *view.Edge) {
 	if e.pairedTo = shown.Saved; !check.HasSaved(shown) {
 		return
 	}
+	e.witness = witness{on: m, starts: m.Starts, confirmed: shown.Saved, saw: e.witness.saw}
 	for _, stored := range slices.Backward(m.Disk.Synced(edgeLog)) {
 		if f := e.of(stored); shown.Saved == shown.Saved.At(f.position()) {
 			if !slices.ContainsFunc(f.syncedOn, func(id unit.NodeID) bool { return id != m.ID }) {
@@ -505,9 +506,28 @@ func (t *trial) heardOtherHalf(m *world.Machine, said *wire.Mirrored) {
 	if s := t.custody.starts[m]; s != nil && said.Heard != 0 {
 		s.answeredAt = t.Now()
 	}
-	if said.PutBack != nil { // It is the operator's word, passed on.
+	if said.PutBack != nil && !t.custody.of(m.ID).witness.sawGoBack(m, t.Check.View(m), said) { // It is the operator's word, passed on.
 		t.Check.Insists(m)
 	}
+}
+
+// witness is the process that has last led an edge while that was paired.
+type witness struct {
+	on        *world.Machine
+	starts    int
+	confirmed unit.Mark
+	saw       wire.Shift // This shift of the other half has shown it less than that.
+}
+
+// sawGoBack reports whether that process is still in its run, and is shown that the other half's disk has gone back without its own.
+func (w *witness) sawGoBack(m *world.Machine, shown *view.Edge, said *wire.Mirrored) bool {
+	if w.on != m || w.starts != m.Starts || shown.Verdict == view.Undecided || shown.Written.Run != w.confirmed.Run {
+		return false
+	}
+	if said.End != (unit.Mark{}) && said.End.In(said.End.Run) < w.confirmed.In(w.confirmed.Run) {
+		w.saw = said.Shift
+	}
+	return w.saw == said.Shift
 }
 
 // checkOtherHalf fails a break that passes over a better log on the other half's disk. If that half is silent, it fails

@@ -355,12 +355,31 @@ func (c *couple) restoreHalf(leads bool, meanwhile ...func()) {
 	c.promise(!m.Disk.PutBack, check.Stuck, "the declaration stands")
 }
 
-func TestKnownIssueADeclaredHalfFencesALeaderThatHasRestartedSince(t *testing.T) {
+func TestADeclaredHalfFencesNoLeaderThatHasOnlyRestartedSince(t *testing.T) {
+	for name, leads := range map[string]bool{"the standby": false, "the leader": true} {
+		t.Run(name, func(t *testing.T) {
+			couples(t, plan.TrustAlways, func(c *couple) {
+				c.restoreHalf(leads, func() {
+					other := c.Serving(pairedEdge)
+					c.within(2*time.Second, "the other half is unpaired", func() bool { return c.Check.View(other).Pair.Alone })
+					other.Kill()
+					c.StartOn(other)
+					c.serves(2*time.Second, "it resumes")
+				})
+				c.hasLostNothing(0)
+			})
+		})
+	}
+}
+
+// A reboot is also how a restored machine begins.
+func TestKnownIssueADeclaredHalfFencesALeaderThatHasRebootedSince(t *testing.T) {
 	couples(t, plan.TrustAlways, func(c *couple) {
 		c.restoreHalf(false, func() {
-			c.own.Kill()
+			c.within(2*time.Second, "the leader is unpaired", func() bool { return c.Check.View(c.own).Pair.Alone })
+			c.own.PowerOff()
 			c.StartOn(c.own)
-			c.serves(2*time.Second, "the leader resumes")
+			c.serves(5*time.Second, "the leader goes on")
 			c.Check.Insists(c.own)
 		})
 		c.hasLostNothing(1)

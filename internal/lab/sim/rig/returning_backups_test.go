@@ -56,6 +56,23 @@ func TestABreakGivesAStoppedBackupTimeToAnswer(t *testing.T) {
 	inVillage(t, func(e *estranged) { e.breakBesideStoppedBackup(300 * time.Millisecond) })
 }
 
+// The other backup was still in reach when this one returned, so its copy tells of that.
+func TestABreakWaitsForAStoppedBackupThatALogKnowsToHaveReturned(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		e.onlyWith(0)
+		e.Run(time.Minute)
+		e.loseMessages(func(_, _ unit.NodeID, m wire.Message) bool { return is[*wire.ListBackups](m) })
+		e.withBoth()
+		e.onlyWith(1)
+		ids := e.viewers(e.id, 1)
+		e.settle()
+		e.replace(e.keepers[1])
+		e.expectSilent(time.Minute, e.id, ids[0])
+		e.withBoth()
+		e.expectLive(e.id, ids)
+	})
+}
+
 func TestKnownIssueABreakPassesOverAStoppedBackupThatIsSilentAgain(t *testing.T) {
 	knownBreach(t, village, check.Lost, func(s *stage, isSilent bool) {
 		var silentFor time.Duration
