@@ -273,7 +273,7 @@ func (r *Runner) flushHalf() unit.Mono {
 // It may win the start that follows itself, and then tries again after a while.
 func (r *Runner) yieldsForSpace(now unit.Mono) bool {
 	e := r.edge
-	return e.pair.OtherHasRoom() && e.frames.FillsDisk() && !e.frames.OutgrowsCopies() && now.Sub(r.half.openedAt) > time.Second && r.CanHandOver()
+	return e.pair.OtherHasRoom() && e.frames.FillsDisk() && !e.frames.OutgrowsCopies() && now.Sub(r.half.openedAt) > time.Second && r.CanHandOver() && e.pair.HearsHome(now)
 }
 
 // awaitedPartner lists the other machine if that is dark, and nothing but an operator's word could stand in for it.

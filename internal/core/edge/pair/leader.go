@@ -35,6 +35,7 @@ import (
 const (
 	beat = 100 * time.Millisecond
 
+	beatsToSound    = 2  // A leader finds out whether it still hears its home.
 	beatsToDrop     = 4  // A leader asks to go on alone. That disturbs less than a takeover, so it comes first.
 	beatsToTakeOver = 6  // A standby asks for a run number.
 	beatsToRefuse   = 10 // A leader that still must wait gives its callers an error.
@@ -78,7 +79,9 @@ type Leader struct {
 	begun   bool // Home has checked the run in.
 
 	home     contact.Contact
-	agreed   bool          // Home has committed the wanted pairing.
+	agreed   bool // Home has committed the wanted pairing.
+	agreedAt unit.Mono
+	sounding bool          // It is asked to commit that again, which shows whether it is in reach.
 	loggedBy unit.Position // The log names the wanted holders from this frame on.
 	provenBy unit.Position // Until both have this frame, the other machine may have taken over unknown to this one.
 
@@ -91,7 +94,8 @@ type Leader struct {
 	excused wire.Shift // This shift's disk was seen to go back.
 
 	beatAt          unit.Mono
-	silent, lagging int // For so many beats the standby has said nothing, and has not kept up.
+	silent, lagging int  // For so many beats the standby has said nothing, and has not kept up.
+	sounded         bool // Since its last word, home has been asked to confirm the pairing.
 	probationEnds   unit.Mono
 	told            struct{ waits, paired bool }
 
@@ -177,7 +181,7 @@ func (l *Leader) SetPlan(p *plan.Plan) {
 	if home, has := p.Home(p.EdgeOf(l.c.Machine)); has {
 		old := l.home.Group
 		if l.home = contact.New(p, l.c.Machine, home, nil); l.home.Group != old && l.Bound {
-			l.agreed = false
+			l.agreed, l.sounding = false, false
 			l.prove()
 		}
 	}
@@ -242,13 +246,13 @@ func (l *Leader) Receive(from unit.NodeID, message wire.Message) {
 	case *wire.HungUp:
 		l.lose()
 	case *wire.Redirect:
-		if m.Group == l.home.Group && !l.agreed {
+		if m.Group == l.home.Group && (!l.agreed || l.sounding) {
 			l.home.Redirect(l.plan, m.Leader)
 		}
 	case *wire.Paired:
 		if m.Group == l.home.Group && m.Run == l.head().Run && m.Change == l.Wanted.Change {
 			l.home.Follow(from, m.Term, nil)
-			l.agreed, l.Bound = true, l.Wanted.With != nil
+			l.agreed, l.sounding, l.agreedAt, l.Bound = true, false, l.c.Clock.Mono(), l.Wanted.With != nil
 			l.c.Mark()
 			l.logHolders()
 		}
@@ -272,7 +276,7 @@ func (l *Leader) hearStandby(m *wire.Mirrored) {
 		}
 		l.untold = slices.SortedFunc(maps.Values(l.refusals), func(a, b wire.Refusal) int { return cmp.Compare(a.Place, b.Place) })
 	}
-	l.said, l.silent = *m, 0
+	l.said, l.silent, l.sounded = *m, 0, false
 	if frames, found := s.find(m.Has); found && s.shift == 0 {
 		s.aim(m.Shift, frames)
 	}
@@ -299,6 +303,10 @@ func (l *Leader) Review(now unit.Mono) unit.Mono {
 	wanted := l.keepsUp() && l.wantsPartner() && !l.said.Leaving
 	joining := wanted && l.Wanted.With == nil && (l.Bound || l.mayJoin(now))
 	switch {
+	case l.Paired() && l.silent >= beatsToSound && !l.sounded:
+		l.sounded = true
+		l.sound()
+	case l.sounded && l.sounding && l.wantsPartner(): // A leader that cannot hear would strike the standby off, and never learn that it may go on.
 	case l.Wanted.With != nil && (l.lagging >= beatsToDrop || l.said.Leaving || !l.wantsPartner()):
 		l.unpair()
 	case joining && log.Mirrored() && l.has == log.Synced() && !log.Sealed():
@@ -347,18 +355,39 @@ func (l *Leader) unpair() {
 }
 
 func (l *Leader) want(with *unit.NodeID) {
-	l.Wanted, l.Bound, l.agreed = wire.Pairing{Change: l.Wanted.Change + 1, With: with, From: l.Wanted.From}, true, false
-	if with != nil {
+	if l.agreed, l.sounding = false, false; with != nil {
 		l.c.Log.Touch()
 		l.Wanted.From = l.c.Log.Latest()
 	}
-	l.home.Greetings, l.home.GreetAt = 0, 0
-	l.c.Mark()
+	l.ask(with)
 	l.logHolders()
 }
 
+// sound is for a run that is paired.
+func (l *Leader) sound() {
+	if !l.sounding {
+		l.sounding = true
+		l.ask(l.Wanted.With)
+	}
+}
+
+// HearsHome reports whether home has just answered a paired run, and asks it otherwise. Its silence takes seconds to show.
+func (l *Leader) HearsHome(now unit.Mono) bool {
+	if now.Sub(l.agreedAt) > beat {
+		l.sound()
+	}
+	return !l.sounding
+}
+
+// ask begins the next version of the pairing, which home must commit.
+func (l *Leader) ask(with *unit.NodeID) {
+	l.Wanted, l.Bound = wire.Pairing{Change: l.Wanted.Change + 1, With: with, From: l.Wanted.From}, true
+	l.home.Greetings, l.home.GreetAt = 0, 0
+	l.c.Mark()
+}
+
 func (l *Leader) tellHome(now unit.Mono) unit.Mono {
-	if l.agreed || l.Wanted.With != nil && l.c.Log.Synced() < l.loggedBy {
+	if l.agreed && !l.sounding || l.Wanted.With != nil && l.c.Log.Synced() < l.loggedBy {
 		return unit.Never
 	}
 	if leader, inTouch := l.c.Home(l.home.Group); inTouch && l.home.Greetings == 0 {
@@ -387,6 +416,8 @@ func (l *Leader) send(now unit.Mono) unit.Mono {
 	case l.Paired() && now >= log.StallsAt(): // The standby takes over from a leader that is silent.
 		return unit.Never
 	case l.Paired() && log.Busy() && l.has > log.Synced(): // So it does if only this disk holds the answers up for as long.
+		return unit.Never
+	case l.Bound && l.silent >= beatsToRefuse: // It may be deaf. A standby that hears no leader keeps speaking.
 		return unit.Never
 	case !l.begun && l.silent >= beatsToOvertake: // Its disk or its way to home has failed, and the other may still be a holder.
 		return unit.Never

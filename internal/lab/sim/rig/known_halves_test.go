@@ -8,7 +8,6 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
-	"headroom/internal/core/wire"
 )
 
 // In these stories a pair stops, although one of its halves could go on. All are expected to fail.
@@ -22,17 +21,6 @@ func (c *couple) promiseRenewal() {
 		}
 	}
 	c.promise(renewed, refused, "neither half renews")
-}
-
-// The leader has its standby struck off, and never hears the answer. In the control it cannot send either.
-func TestKnownIssueALeaderThatHearsNothingStopsItsPair(t *testing.T) {
-	knownBreach(t, pairedNetwork(plan.TrustAlways), refused, func(s *stage, sends bool) {
-		c := coupleOn(s)
-		leader, _ := c.roles()
-		c.Net.Blocked = func(from, to unit.NodeID, _ wire.Message) bool { return to == leader.ID || from == leader.ID && !sends }
-		c.Run(5 * time.Second)
-		c.promiseRenewal()
-	})
 }
 
 // In the control the leader is cut off from its standby too.

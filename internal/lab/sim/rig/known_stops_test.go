@@ -10,28 +10,6 @@ import (
 	"headroom/internal/lab/sim/check"
 )
 
-// The leader has yet to learn that home is out of reach, and stands down for a standby that cannot take over.
-func TestKnownIssueADiskThatFillsJustAfterACutStopsAPair(t *testing.T) {
-	knownBreach(t, pairedNetwork(plan.TrustAlways), refused, func(s *stage, soon bool) {
-		c := coupleOn(s)
-		crowded := c.crowdable()
-		c.Run(3 * time.Second)
-		c.Isolate(c.site())
-		if c.Run(100 * tick); !soon {
-			c.Run(8 * time.Second)
-		}
-		crowded[c.Serving(pairedEdge).ID] = true
-		renewed := false
-		for end := c.Now() + 15*time.Second; c.Now() < end; c.Run(100 * tick) {
-			counts := c.Now() > end-5*time.Second
-			for _, id := range c.site() {
-				c.AskOn(c.Machines[id], call.Request{Op: call.Extend, ID: c.kept[0], TTL: quarterHour}, func(a *call.Answer) { renewed = renewed || counts && a.Outcome == call.OK })
-			}
-		}
-		c.promise(renewed, refused, "neither half renews")
-	})
-}
-
 // The leader leaves the offer of its slack to its successor, which is stopped before it has checked in.
 func TestKnownIssueHalvesThatAreStoppedTogetherFreezeTheirSlack(t *testing.T) {
 	knownBreach(t, pairedNetwork(plan.TrustAlways), refused, func(s *stage, together bool) {
