@@ -17,7 +17,7 @@ var pairBugs = []bug{
 	{"a rejection needs no word from the standby", check.Usurper, "TestALeaderThatIsCutOffFromAllDoesNotEvenRead",
 		"edge/admit/request.go", "!d.Log.Mirrored()", "(BUG || !d.Log.Mirrored())"},
 	{"a leader goes on alone after a time-out", check.UnbackedQuota, "TestALeaderThatIsCutOffFromAllDoesNotEvenRead",
-		"edge/pair/leader.go", "Bound: true}", "Bound: !BUG || with != nil}"},
+		"edge/pair/leader.go", "From: l.Wanted.From}, true", "From: l.Wanted.From}, !BUG || with != nil"},
 	{"a resumed leader forgets that it was paired", check.UnbackedQuota, "TestALeaderThatWasFrozenThroughATakeoverConfirmsNothing",
 		"edge/edge.go", "e.pair.Resume(trail.Recall[start.Run](boot, runKey).Stance)", "if !BUG { e.pair.Resume(trail.Recall[start.Run](boot, runKey).Stance) }"},
 	{"logs are compared by their positions alone", check.UnbackedQuota, "TestAFrameThatOnlyTheStandbyHadStaysLost",

@@ -42,3 +42,12 @@ func TestADiskThatFillsJustAfterACutStopsNoPair(t *testing.T) {
 		c.promise(renewed, refused, "neither half renews")
 	})
 }
+
+// unpluggings cut the leader off from all. Only after a hang-up does it ask to go on alone without having heard its home.
+var unpluggings = map[string]func(*couple){
+	"in silence": func(c *couple) { c.own.Unplugged = true },
+	"with a hang-up": func(c *couple) {
+		c.own.Unplugged = true
+		c.own.Do(func() { c.Node(c.own.ID).Receive(c.standby.ID, &wire.HungUp{}) })
+	},
+}

@@ -341,13 +341,17 @@ func TestALeaderLogsThatItIsPairedBeforeItTellsHome(t *testing.T) {
 }
 
 func TestALeaderThatHomeHasNotFreedDoesNotGoOnAlone(t *testing.T) {
-	batteryCouples(t, func(c *couple) {
-		c.own.Unplugged = true
-		c.serves(silentTakeover, "the standby serves")
-		c.Run(time.Second) // The old leader asks to go on without it.
-		c.rebootUnplugged(c.own)
-		c.confirmsNothing(c.own, 4*time.Second)
-	})
+	for name, unplug := range unpluggings {
+		t.Run(name, func(t *testing.T) {
+			batteryCouples(t, func(c *couple) {
+				unplug(c)
+				c.serves(silentTakeover, "the standby serves")
+				c.Run(time.Second) // The old leader tries to go on without it.
+				c.rebootUnplugged(c.own)
+				c.confirmsNothing(c.own, 4*time.Second)
+			})
+		})
+	}
 }
 
 func TestATakeoverThatHomeHasNotCheckedInDoesNotGoOnAlone(t *testing.T) {

@@ -215,15 +215,19 @@ func TestALeaderThatWasFrozenThroughATakeoverConfirmsNothing(t *testing.T) {
 }
 
 func TestALeaderThatIsCutOffFromAllDoesNotEvenRead(t *testing.T) {
-	couples(t, plan.TrustAlways, func(c *couple) {
-		c.Run(3 * time.Second)
-		c.Isolate(c.site())
-		c.Run(2 * time.Second) // It then has nothing more to log of its stewards.
-		c.HealAll()
-		c.own.Unplugged = true
-		c.within(silentTakeover, "the standby is ready", c.ready(c.standby.ID))
-		c.confirmsNothing(c.own, time.Second)
-	})
+	for name, unplug := range unpluggings {
+		t.Run(name, func(t *testing.T) {
+			couples(t, plan.TrustAlways, func(c *couple) {
+				c.Run(3 * time.Second)
+				c.Isolate(c.site())
+				c.Run(2 * time.Second) // It then has nothing more to log of its stewards.
+				c.HealAll()
+				unplug(c)
+				c.within(silentTakeover, "the standby is ready", c.ready(c.standby.ID))
+				c.confirmsNothing(c.own, time.Second)
+			})
+		})
+	}
 }
 
 func TestAStandbyThatHasForgottenItsTakeoverVouchesForNoOldLeader(t *testing.T) {
