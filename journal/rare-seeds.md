@@ -163,3 +163,15 @@ These failed on builds in between:
 | 98 with tiny limits, at 7ec75fdb | `stuck` | Chaos's fault. A rename of a link was committed late, and the last caller went on naming the old link. |
 | 117 with tiny limits, at 7ec75fdb | `no-backup` | A refill in pieces of 300 bytes, over a line that reorders, was still going on after 17 s and 1,004 pieces. It seems slow, and not stuck. |
 | 187 at 100c7819 | `overbooked` | It was on a detour, before db8ff690, and was not traced. 862000053 had that shape, and db8ff690 fixed it. |
+
+## The sweep after the fixes beside twins
+
+| Seeds | Build | Failed |
+| --- | --- | --- |
+| 551 with pairs, from 280100000 | With [the rules for twins](holding-a-break-up.md) | 0 |
+| 1,500 from 280100000, and 500 with pairs from 280110000 | With the fixes for returned backups, declared halves and old leaders too | 1 |
+
+**280110655, `worse-log`.** A clone broke while its original still led. The standby had told the clone where its log ended. 1.3 ms later it took one more frame from the original, which began a pairing and held no answer, and the clone's verdict came 2 ms after that. The checker compares with the disk at the verdict.
+Nothing was lost. A standby could refuse the frames of a run that it knows to be superseded, but a start that had died with its number would then stop a cut-off pair. Neither the product nor the checker was changed.
+
+**5001022** is [still open](trying-room-for-moved-traffic.md). A statement does not say which limits its steward has dropped, and a page of it may lack any line. The edge could only guess, so a fix needs a new field.
