@@ -263,6 +263,8 @@ A story is listed once, under the subject of its title.
 - [A backup with no room for older events read as caught up](a-backup-with-no-room-read-as-caught-up.md)
 - [A backup's short absence stopped the last copy, or cost an idle edge its events](an-absent-backup-changed-the-allowance.md)
 - [A break erased the other half's better log](a-break-erased-the-other-halfs-better-log.md)
+- [A break passed over a backup that had returned](a-break-passed-over-a-backup-that-had-returned.md)
+- [A leader acted without hearing its home](a-leader-acted-without-hearing-home.md)
 - [A break passed over a half that was restarting](a-break-passed-over-a-half-that-was-restarting.md)
 - [A change left an edge with no backup that worked](an-edge-had-no-working-backup.md)
 - [A chunk that waited on a narrow line was taken for a backup's silence](queued-chunk-is-taken-for-silence.md)
@@ -498,6 +500,7 @@ A story is listed once, under the subject of its title.
 - [A replaced half that ran on broke its pair](a-replaced-half-broke-its-pair.md)
 - [A replaced half never exited, and stalled its pair](a-replaced-half-stalled-its-pair.md)
 - [A replaced leader passed for the standby](a-replaced-leader-passed-for-the-standby.md)
+- [An old machine kept the lead of its home](an-old-machine-kept-the-lead-of-its-home.md)
 - [A twin had its pair fenced, and damage made the wrong machine the newer](a-twin-had-its-pair-fenced.md)
 - [An old machine evicted its replacement](an-old-machine-evicted-its-replacement.md)
 - [An old machine stayed while its successor led home](an-old-machine-never-reached-home.md)
