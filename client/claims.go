@@ -159,6 +159,7 @@ func (l *Line) watch(h *half) {
 			fallthrough
 		case code == codes.Unavailable, code == codes.DeadlineExceeded:
 			sleep(h.open, answerGrace)
+		case code == codes.Unauthenticated && known != nil: // The token has just been revoked, and the caller may have the next.
 		case alone && (known == nil || *known != answer.Lead): // It will hold the next question.
 		case answer.GetPartner() == nil: // It may hold too many questions, or will not say.
 			select {
