@@ -98,7 +98,7 @@ class Session:
         self._sequence = 0
         self._ours, self._asked = False, Terms()  # The id may be live by this session's doing, and for which wish.
         self._held_until, self._edge = -math.inf, ""  # An answer has shown that it is, for so long and at this edge.
-        self._missed = False  # The last renewal has failed there, so the next tries the edge that serves the subscriber now.
+        self._misses = 0  # So many renewals in a row have failed. That edge and the subscriber's take turns, at every address.
         self._former: Terms | None = None  # This wish had another holder. A late call or a lost disk may bring it back.
         self._unwished = False  # The last answer showed the id as live with other terms, which the call has renewed.
         self._booked, self._expiry = -math.inf, math.inf  # The booking's end by the stopwatch, and as the edge states it.
@@ -287,9 +287,9 @@ class Session:
         self._ours, self._asked = True, wish
         request = self._request(wish, sequence)
         holding = self._holding_edge() if self._status.playing is not None else None
-        at = None if holding and self._missed else holding
+        at = None if holding and self._misses // len(self._client._addresses) % 2 else holding
         reply = self._ask(lambda: self._client._call_at(at, "Ensure", request, self._timeout))
-        self._missed = bool(at) and isinstance(reply, CallError)
+        self._misses = self._misses + 1 if holding and isinstance(reply, CallError) else 0
         if not isinstance(reply, tuple):
             return reply
         answer, edge = reply

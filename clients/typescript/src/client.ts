@@ -73,8 +73,9 @@ interface Lead {
   partner?: Lead["node"];
 }
 
-/** This names a method of Client that is only for sessions. */
+/** These name members of Client that are only for sessions. */
 export const callAt = Symbol("callAt");
+export const addressCount = Symbol("addressCount");
 
 export interface ClientOptions extends Credential {
   /** These say which edge is meant, as a gateway needs. */
@@ -183,6 +184,10 @@ export class Client {
   /** Calls any method of AdmissionService that is not a stream, or throws a CallError. */
   async call<Answer = unknown>(method: string, request: object, timeoutMs = this.#timeoutMs): Promise<Answer> {
     return (await this.#send<Answer>(method, request, this.#headers, timeoutMs)).answer;
+  }
+
+  get [addressCount](): number {
+    return this.#addresses.length;
   }
 
   /** Given the edge of an earlier reply, the call reaches it again after the subscriber has moved. */

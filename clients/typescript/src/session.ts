@@ -1,7 +1,7 @@
 // A reservation that follows one screen's wishes, on Ensure. docs/coding/clients.md has the rules that every client follows.
 
 import { setTimeout as delay } from "node:timers/promises";
-import { callAt, CallError, type Client } from "./client.js";
+import { addressCount, callAt, CallError, type Client } from "./client.js";
 import type { EnsureResponse, Option, Rejection, Reservation, Terms } from "./messages.js";
 import { now, SLEW } from "./stopwatch.js";
 
@@ -99,7 +99,7 @@ export class Session {
   #asked: Terms = {}; // for this wish.
   #heldUntil = -Infinity; // An answer has shown that it is, for so long
   #edge = ""; // and at this edge.
-  #missed = false; // The last renewal has failed there, so the next tries the edge that serves the subscriber now.
+  #misses = 0; // So many renewals in a row have failed. That edge and the subscriber's take turns, at every address.
   #former?: Terms; // This wish had another holder. A late call or a lost disk may bring it back.
   #unwished = false; // The last answer showed the id as live with other terms, which the call has renewed.
   #booked = -Infinity; // The booking's end by the stopwatch,
@@ -296,9 +296,9 @@ export class Session {
     this.#asked = wish;
     const request = this.#request(wish, sequence);
     const holding = this.#status.playing && this.#holdingEdge();
-    const at = holding && this.#missed ? undefined : holding;
+    const at = holding && Math.floor(this.#misses / this.#client[addressCount]) % 2 ? undefined : holding;
     const reply = await this.#ask(() => this.#client[callAt]<EnsureResponse>(at, "Ensure", request, this.#timeout));
-    this.#missed = Boolean(at) && reply instanceof CallError;
+    this.#misses = holding && reply instanceof CallError ? this.#misses + 1 : 0;
     if (!reply || reply instanceof CallError) return reply;
     const passes = reply.answer.admitted ?? reply.answer.rejected?.advisory;
     if (!reply.edge || (this.#holdingEdge() || reply.edge) === reply.edge || (holding && passes)) {

@@ -2,6 +2,7 @@ package clients
 
 import (
 	"cmp"
+	"net"
 	"net/netip"
 	"strings"
 	"testing"
@@ -97,6 +98,17 @@ func TestASessionFollowsItsSubscriberAwayFromAnEdgeThatHasStopped(t *testing.T) 
 	})
 }
 
+func TestASessionFollowsItsSubscriberAlthoughOneOfTwoGatewaysHangs(t *testing.T) {
+	inEachScene(t, network, func(s *scene) {
+		hung, err := net.Listen("tcp", rig.FreeAddress(s.t))
+		rig.Check(s.t, err)
+		defer hung.Close()
+		s.settings.TTLMs = 2 * ttl.Milliseconds()
+		s.moveAndKill(network, "http://"+hung.Addr().String()).expectNothing(2*ttl + ttl/4)
+		s.Do(workload.Restart, "north")
+	})
+}
+
 func TestAMovedSessionPlaysOnItsNewEdgesAdvice(t *testing.T) {
 	trial := "enforce: false" + strings.NewReplacer("{id: south, paths: {iptv: [core]}}", "{id: south, paths: {iptv: [thin]}}", "links:", "links:\n  - {id: thin, capacity: 1Mbps}").Replace(network)
 	inEachScene(t, trial, func(s *scene) {
@@ -108,10 +120,10 @@ func TestAMovedSessionPlaysOnItsNewEdgesAdvice(t *testing.T) {
 }
 
 // moveAndKill returns a box that plays through a gateway. Its subscriber has just moved from north, which has stopped, to south.
-func (s *scene) moveAndKill(topology string) *box {
+func (s *scene) moveAndKill(topology string, otherGateways ...string) *box {
 	s.t.Helper()
 	gateway := s.StartGateway().URL
-	s.settings.Addresses, s.settings.Subscriber = []string{gateway}, "10.1.0.7"
+	s.settings.Addresses, s.settings.Subscriber = append([]string{gateway}, otherGateways...), "10.1.0.7"
 	b := startBox(s.t, s.language, s.settings) // It ends at another edge than the judge hears.
 	b.tune("news", 8000)
 	b.expect("trying", "news@8000")
