@@ -6,7 +6,7 @@
 
 **Cause.** The edge answered a claim with `unavailable`, inside a batch. The gate read any error there as an id that cannot be used, and admitted the next of the series. The viewer's other request meanwhile took its own id back.
 
-**Fix.** The gate makes such a claim again, up to three times. Refusing the viewer at once would have been simpler, but these viewers had all been served before.
+**Fix.** The gate makes such a claim again, up to three times. Refusing the viewer at once would have been simpler, but these viewers had all been served before. My first fix went by the code alone, which `OVERDUE` has too, and so shut viewers out after a blackout. `TestViewersPassTheGateAtOnceAfterABlackout` caught that.
 
 **Cost.** An edge that refuses every new reservation as unavailable, as with a full log, gets four claims for each new viewer.
 

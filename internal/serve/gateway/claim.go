@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 	"headroom/client"
 	"headroom/internal/core/call"
 	"headroom/internal/host/stopwatch"
@@ -74,8 +74,9 @@ func (v *viewer) tryClaim(ctx context.Context) error {
 
 // admitAfter is admit, unless the edge could not decide the claim. Another request's claim may then still have the viewer's own id.
 func (v *viewer) admitAfter(ctx context.Context, claim *v1.Result) error {
-	if v.undecided = codes.Code(claim.GetError().GetCode()) == codes.Unavailable; v.undecided {
-		return client.ResultError(claim)
+	err := client.ResultError(claim)
+	if v.undecided = reason.Of(err) == reason.Unavailable || reason.Of(err) == reason.NotLeader; v.undecided {
+		return err
 	}
 	return v.admit(ctx)
 }

@@ -7,17 +7,17 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
-	"google.golang.org/grpc/codes"
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
+	"headroom/api/reason"
 )
 
 // The viewer's own id has expired. The edge serves no Reserve, by which the gate would admit another.
 func TestAClaimThatTheEdgeCouldNotDecideIsMadeAgain(t *testing.T) {
 	const batch = v1.AdmissionService_Batch_FullMethodName
-	failed := func(code codes.Code) *v1.Result {
-		return &v1.Result{Result: &v1.Result_Error{Error: &v1.Error{Code: uint32(code)}}}
+	failed := func(why reason.Reason) *v1.Result {
+		return &v1.Result{Result: &v1.Result_Error{Error: &v1.Error{Code: uint32(why.Code()), Reason: why.String()}}}
 	}
 	for name, undecided := range map[string]int32{"the first": 1, "the second": 2} {
 		t.Run(name, func(t *testing.T) {
@@ -27,9 +27,9 @@ func TestAClaimThatTheEdgeCouldNotDecideIsMadeAgain(t *testing.T) {
 				result := &v1.Result{Result: &v1.Result_Admitted{Admitted: new(v1.Reservation)}}
 				switch claim := r.Msg.Operations[0].GetEnsure(); {
 				case claim == nil:
-					result = failed(codes.NotFound)
+					result = failed(reason.NotLive)
 				case claims.Add(1) == undecided:
-					result = failed(codes.Unavailable)
+					result = failed(reason.Unavailable)
 				case claim.Sequence == 1:
 					result = &v1.Result{Outdated: new(true), Sequence: new(uint64(7))}
 				}
