@@ -192,6 +192,7 @@ The [bug stories](bugs/README.md) have an index of their own, and [experiments](
 
 - [A fleet's first directory](first-directory.md). How a client learns the edges when one of its seeds may be stolen.
 - [The voice path after a restart](the-voice-path-after-a-restart.md). What a gateway may believe of a proxy that has forgotten its calls.
+- [Trying the doors at their limits](trying-the-doors-at-their-limits.md). A tester's eight finds in the clients, the gate and Rx, and what held under load.
 - [Trying the fixes of the voice path](trying-the-voice-path.md). A tester's three finds, Kamailio's speed beside 0.9.0's, and a second reading of the tests.
 - [Rx acts on the edge's record](rx-acts-on-the-edges-record.md). A gateway ends a call only on the edge's word.
 - [What a stolen key keeps](what-a-stolen-key-keeps.md). What a thief with a node's key could still do. **Partly superseded** by [Signed plans](signed-plans.md). Its ways to change the tokens and the topology are closed.

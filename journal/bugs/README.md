@@ -41,6 +41,8 @@ A story is listed once, under the subject of its title.
 - [A Go client stayed with the standby](a-go-client-stayed-with-the-standby.md)
 - [A session renewed at another edge's address](a-session-renewed-at-a-strangers-address.md)
 - [A trial ended a moved subscriber's session](a-trial-ended-a-moved-session.md)
+- [A hung gateway hid a session's new edge](a-hung-gateway-hid-a-sessions-new-edge.md)
+- [A new token hid a takeover for two seconds](a-new-token-hid-a-takeover.md)
 - [Two hangs at a client's start](two-hangs-at-a-clients-start.md)
 - [A batch's search skipped the part that was in its way](a-batchs-search-skipped-the-part-in-its-way.md)
 - [A batch that stepped down was told that it did not fit](a-batch-that-stepped-down-was-called-full.md)
