@@ -7,6 +7,7 @@ import "slices"
 type Room struct {
 	reservations []Reservation
 	events       []Event
+	parts        []Answer
 }
 
 // ForReservations returns an empty list that has room for so many.
@@ -25,6 +26,14 @@ func (r *Room) ForEvents(n int) []Event {
 	return lend(&r.events, n)
 }
 
+// ForParts is the same for the answers to an atomic batch's parts.
+func (r *Room) ForParts(n int) []Answer {
+	if r == nil {
+		return make([]Answer, 0, n)
+	}
+	return lend(&r.parts, n)
+}
+
 func lend[T any](list *[]T, n int) []T {
 	*list = slices.Grow((*list)[:0], n)[:n]
 	return (*list)[:0:n]
@@ -34,5 +43,6 @@ func lend[T any](list *[]T, n int) []T {
 func (r *Room) Clear() {
 	clear(r.reservations)
 	clear(r.events)
-	r.reservations, r.events = r.reservations[:0], r.events[:0]
+	clear(r.parts)
+	r.reservations, r.events, r.parts = r.reservations[:0], r.events[:0], r.parts[:0]
 }

@@ -41,3 +41,28 @@ func TestThePlainCallsMakeNoGarbage(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAtomicBatchMakesNoGarbageForEachPart(t *testing.T) {
+	const parts, rounds = 128, 10
+	l := newLoaded(t, "", parts, plain)
+	var batches []call.Request
+	for range rounds + 1 {
+		batch := call.Request{Op: call.Atomic, Room: new(call.Room)}
+		for range parts {
+			batch.Parts = append(batch.Parts, l.next())
+		}
+		batch.Room.ForParts(parts)
+		batches = append(batches, batch)
+	}
+	var each float64
+	l.pending = len(batches)
+	l.machine.Do(func() {
+		each = testing.AllocsPerRun(rounds, func() {
+			l.edge.Submit(0, &batches[0])
+			batches = batches[1:]
+		})
+	})
+	if l.within(hour, "the edge answers", func() bool { return l.pending == 0 }); each > parts/4 || l.refused > 0 {
+		t.Errorf("a batch makes %v allocations, and %d have failed", each, l.refused)
+	}
+}

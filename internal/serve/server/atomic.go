@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"slices"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
@@ -9,8 +10,9 @@ import (
 
 // addAtomic gives the node a batch's operations as one request, or none of them if the API refuses any.
 func (g *batchGroup) addAtomic(b *batch, operations []*v1.Operation, room room) {
-	whole := call.Request{Op: call.Atomic, Tenant: g.caller.Tenant, Parts: make([]call.Request, len(operations))}
-	b.parts = make([]call.Op, len(operations))
+	first, n := len(g.parts), len(operations)
+	g.parts, b.parts = slices.Grow(g.parts, n)[:first+n], slices.Grow(b.parts, n)[:n] // What lies past their ends is zero.
+	whole := call.Request{Op: call.Atomic, Tenant: g.caller.Tenant, Parts: slices.Clip(g.parts[first:]), Room: &b.room}
 	var aborted *call.Answer
 	for i, operation := range operations {
 		r := &whole.Parts[i]
@@ -36,8 +38,9 @@ func (g *batchGroup) addAtomic(b *batch, operations []*v1.Operation, room room) 
 
 // takeAtomic takes the node's one answer to all of a batch's operations.
 func (b *batch) takeAtomic(a *call.Answer) {
+	var part call.Answer
 	for i, op := range b.parts {
-		part := *a.Part(i)
+		part = *a.Part(i)
 		part.Waited, part.Plan = a.Waited, cmp.Or(part.Plan, a.Plan)
 		b.take(i, op, &part)
 	}

@@ -25,7 +25,8 @@ type batch struct {
 	pendingCall
 	response   v1.BatchResponse
 	shown      *shownBlock // These hold the reservations that the response shows.
-	parts      []call.Op   // Only an atomic batch has them.
+	parts      []call.Op   // Only an atomic batch has them,
+	room       call.Room   // and this for their answers.
 	unanswered int
 	tag        uint32
 	waiting    map[string]bool // While it is being added, an earlier operation on each of these ids may wait.
@@ -138,8 +139,9 @@ type batchGroup struct {
 	late     bool          // They have waited at the edge for longer than longestHold.
 	cost     time.Duration // They take this much of the ration for long batches.
 	requests []call.Request
-	slots    []slot   // Each request has one.
-	batches  []*batch // These are all that were added.
+	parts    []call.Request // The atomic ones among them have these.
+	slots    []slot         // Each request has one.
+	batches  []*batch       // These are all that were added.
 }
 
 // slot is where a request's result goes.
@@ -236,7 +238,7 @@ func (g *batchGroup) submit() (cost time.Duration) {
 		b.release()
 	}
 	cost = max(g.cost, time.Duration(total/usualEffort)*bulkTime)
-	*g = batchGroup{requests: emptied(g.requests), slots: emptied(g.slots), batches: emptied(g.batches)}
+	*g = batchGroup{requests: emptied(g.requests), parts: emptied(g.parts), slots: emptied(g.slots), batches: emptied(g.batches)}
 	groups.put(g)
 	return cost
 }

@@ -98,8 +98,9 @@ func (b *batch) release() {
 		shownBlocks.put(s)
 	}
 	b.texts.Clear()
+	b.room.Clear()
 	results, texts := b.response.Results, b.texts
-	*b = batch{waiting: b.waiting}
+	*b = batch{waiting: b.waiting, parts: emptied(b.parts), room: b.room}
 	b.response.Results, b.texts = emptied(results), texts
 	batchesOf(len(results)).put(b)
 }

@@ -71,7 +71,7 @@ func (d *Desk) searchOptions(r *call.Request, patient, modest bool) *call.Answer
 // attempt is one trial of a batch. It returns nil if another is to follow, with a lesser option for some part.
 func (d *Desk) attempt(r *call.Request, patient bool) *call.Answer {
 	b, admits, admitted, lapsed, budget, logged := &d.batch, d.admits, d.admitted, d.lapsed, d.budget, d.Log.Pending()
-	trial := d.BeginTrial(keyOf(&r.Parts[0]), len(r.Parts))
+	trial := d.BeginTrial(keyOf(&r.Parts[0]))
 	defer trial.Close()
 	b.failed, b.overAllowance, b.yields = -1, nil, false
 	results, failure := d.tryParts(r, trial, patient)
@@ -115,7 +115,7 @@ func (d *Desk) failsEarlier(trial *charge.Trial) bool {
 }
 
 func (d *Desk) tryParts(r *call.Request, trial *charge.Trial, patient bool) (results []call.Answer, failure *call.Answer) {
-	results, d.batch.weighed, d.batch.found = make([]call.Answer, len(r.Parts)), 0, d.batch.found[:0]
+	results, d.batch.weighed, d.batch.found = r.Room.ForParts(len(r.Parts)), 0, d.batch.found[:0]
 	whose, most := "an", call.MaxWeighings
 	if r.Tenant != unit.DefaultTenant {
 		whose, most = "a tenant's", call.MaxTenantWeighings
@@ -132,7 +132,7 @@ func (d *Desk) tryParts(r *call.Request, trial *charge.Trial, patient bool) (res
 		if d.batch.weighed > most {
 			return nil, call.Invalidf("%s atomic batch may weigh %d links and class limits, over all its operations and options; send fewer at once", whose, most)
 		}
-		results[trial.Part] = *a
+		results = append(results, *a)
 	}
 	return results, nil
 }
@@ -224,11 +224,11 @@ func (d *Desk) concludeAtomic(t call.Ticket, r *call.Request, a *call.Answer) {
 			d.note(&r.Parts[i], &parts[i])
 		}
 	case failed >= 0:
-		whole, parts = *d.note(&r.Parts[failed], a), make([]call.Answer, len(r.Parts))
+		whole, parts = *d.note(&r.Parts[failed], a), r.Room.ForParts(len(r.Parts))
 		d.showTrueStanding(&r.Parts[failed], &whole)
 		aborted := call.AbortedBy(failed)
-		for i := range parts {
-			parts[i] = *aborted
+		for range r.Parts {
+			parts = append(parts, *aborted)
 		}
 		parts[failed] = whole
 	}

@@ -39,6 +39,7 @@ type waits struct {
 	kept     []*keptRequest // in the order of arrival
 	byID     map[ownID]int  // how many of them name each id
 	lacking  []quota.Need   // of the latest rejection
+	repeated call.Answer    // to the latest that was decided again
 }
 
 // ownID is one tenant's id.
@@ -268,15 +269,16 @@ func (ws *waits) repeat(w *keptRequest, patient bool) bool {
 	r := &w.request
 	ws.noteRevocations()
 	ws.pacer.Spend(work.Change)
-	a := *ws.decide(r, patient)
+	a := &ws.repeated
+	*a = *ws.decide(r, patient)
 	w.behind = nil
-	if willWait(patient, &a) {
-		ws.noteLack(w, &a)
+	if willWait(patient, a) {
+		ws.noteLack(w, a)
 		return false
 	}
 	ws.count(r, -1)
 	w.answered, a.Waited = true, true
-	ws.conclude(w.ticket, r, &a)
+	ws.conclude(w.ticket, r, a)
 	return true
 }
 

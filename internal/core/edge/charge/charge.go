@@ -3,7 +3,6 @@ package charge
 
 import (
 	"bytes"
-	"slices"
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
@@ -32,7 +31,8 @@ type Books struct {
 
 	tenancy
 	lookAt unit.Mono // The books do not look before then whether all use fits.
-	trial  *Trial
+	trial  *Trial    // It is nil, or else points to
+	trials Trial     // this.
 
 	sorting work.Job // See SortLong.
 
@@ -134,22 +134,40 @@ func (b *Books) Text(k book.Key) []byte { return b.Book.Text(k) }
 // Admit admits a choice that fits, in place of old, which is zero for a new reservation.
 func (b *Books) Admit(k book.Key, c *Change, was *Holding, old book.Entry, kind call.EventKind) {
 	if b.trial != nil {
-		b.trial.admitting(k, *c, *was, old, kind)
+		b.trial.willAdmit(admitting{k, *c, *was, old, kind})
 	}
 	b.admit(k, k, c, was, old, kind)
 }
 
-// admitting and freeing are apart from the books' functions, whose arguments their closures would move to the heap outside a trial too.
-func (t *Trial) admitting(k book.Key, c Change, was Holding, old book.Entry, kind call.EventKind) {
-	t.hold(c.Route)
-	c.Text = slices.Clone(c.Text)
-	t.onCommit(func() { t.books.admit(t.Asker, k, &c, &was, old, kind) })
-	t.keepRefusals(k, &was, &c)
+type admitting struct {
+	key    book.Key
+	change Change
+	was    Holding
+	old    book.Entry
+	kind   call.EventKind
 }
 
-func (t *Trial) freeing(k book.Key, entry book.Entry, v book.Event, until unit.Time, was Holding) {
-	t.onCommit(func() { t.books.free(k, entry, v, until) })
-	t.keepRefusals(k, &was, nil)
+func (a *admitting) do(t *Trial) { t.books.admit(t.Asker, a.key, &a.change, &a.was, a.old, a.kind) }
+
+func (t *Trial) willAdmit(tried admitting) {
+	a := stored(&t.admits, tried)
+	t.hold(a.change.Route)
+	a.change.Text, t.deeds = t.keep(a.change.Text), append(t.deeds, a)
+	t.keepRefusals(a.key, &a.was, &a.change)
+}
+
+type freeing struct {
+	key   book.Key
+	entry book.Entry
+	event book.Event
+	until unit.Time
+}
+
+func (f *freeing) do(t *Trial) { t.books.free(f.key, f.entry, f.event, f.until) }
+
+func (t *Trial) willFree(f freeing, was *Holding) {
+	t.deeds = append(t.deeds, stored(&t.frees, f))
+	t.keepRefusals(f.key, was, nil)
 }
 
 // admit is told by which key the policy knows the request.
@@ -238,7 +256,7 @@ func (b *Books) free(k book.Key, entry book.Entry, v book.Event, until unit.Time
 	text, r := b.Book.Text(k), b.Router.RouteOf(&entry)
 	was := b.HoldingOf(text, &entry)
 	if b.trial != nil {
-		b.trial.freeing(k, entry, v, until, was)
+		b.trial.willFree(freeing{k, entry, v, until}, &was)
 	}
 	for _, s := range r.Shares {
 		if was.Group.Exists() {

@@ -32,24 +32,33 @@ func (b *Books) recount(k book.Key, was, is *Holding) {
 // keepRefusals comes before a trial changes a reservation, or ends it if c is nil. Once the sums have been taken back, whatever had been
 // told to give way is so again. What only the change made is not, even if a later part was refused as it then stood.
 func (t *Trial) keepRefusals(k book.Key, was *Holding, c *Change) {
-	b := t.books
-	var refused []*quota.Share
+	keeping := stored(&t.keeps, keepingRefusals{key: k, was: *was, change: c})
 	for _, s := range was.shares() {
-		if b.Quota.Refused(s, was.Giver(k)) {
-			refused = append(refused, s)
+		if t.books.Quota.Refused(s, was.Giver(k)) {
+			keeping.refused = append(keeping.refused, s)
 		}
 	}
-	t.onTakeBack(func() {
-		if c != nil {
-			tried := c.Holding
-			if c.Entry.GroupLen > 0 { // It may have been the first member.
-				tried.Group = group{usage.Group(book.GroupOf(c.Text, &c.Entry)), b.Usage}
-			}
-			b.recount(k, &tried, was)
+	t.undoing = append(t.undoing, keeping)
+}
+
+type keepingRefusals struct {
+	key     book.Key
+	was     Holding
+	change  *Change
+	refused []*quota.Share
+}
+
+func (keeping *keepingRefusals) do(t *Trial) {
+	b, k, was := t.books, keeping.key, &keeping.was
+	if c := keeping.change; c != nil {
+		tried := c.Holding
+		if c.Entry.GroupLen > 0 { // It may have been the first member.
+			tried.Group = group{usage.Group(book.GroupOf(c.Text, &c.Entry)), b.Usage}
 		}
-		for _, s := range refused {
-			b.Quota.Refuse(s, was.Giver(k), was.Rate)
-		}
-		b.recount(k, was, was)
-	})
+		b.recount(k, &tried, was)
+	}
+	for _, s := range keeping.refused {
+		b.Quota.Refuse(s, was.Giver(k), was.Rate)
+	}
+	b.recount(k, was, was)
 }

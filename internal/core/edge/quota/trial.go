@@ -15,6 +15,17 @@ import (
 type Trial struct {
 	loads   []*trialLoad
 	byShare map[*Share]*trialLoad
+	idle    []*trialLoad // Their lists are empty, and are used again.
+}
+
+// Reset follows Undo, and has the trial forget what it took.
+func (t *Trial) Reset() {
+	const mostIdle = call.MaxLinks
+	for _, l := range t.loads[:min(len(t.loads), mostIdle-len(t.idle))] {
+		*l = trialLoad{weighed: l.weighed[:0], totals: l.totals[:0]}
+		t.idle = append(t.idle, l)
+	}
+	t.loads, t.byShare = nil, nil
 }
 
 // trialLoad is what a batch would take of one share.
@@ -59,7 +70,12 @@ func (t *Trial) load(s *Share) *trialLoad {
 		t.byShare = map[*Share]*trialLoad{}
 	}
 	s.KeepCushion()
-	l := &trialLoad{share: s, before: s.used, cushion: s.cushion, wasOverdrawn: s.Overdrawn(), wasShort: s.short()}
+	if len(t.idle) == 0 {
+		t.idle = append(t.idle, new(trialLoad))
+	}
+	l := t.idle[len(t.idle)-1]
+	t.idle = t.idle[:len(t.idle)-1]
+	l.share, l.before, l.cushion, l.wasOverdrawn, l.wasShort = s, s.used, s.cushion, s.Overdrawn(), s.short()
 	for rank := 0; rank < plan.MaxClasses && s.Of.nest != nil; rank++ {
 		l.classes = append(l.classes, trialClass{cushion: s.cushionFor(rank), wantedAbove: s.wantedAbove(rank)})
 	}
