@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unsafe"
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/node"
@@ -58,7 +59,9 @@ func forChecker(r call.Request) call.Request {
 
 // named returns an answer whose ids and groups have their names.
 func named(a call.Answer) *call.Answer {
-	name := func(r *call.Reservation) { r.ID, r.Group = NameIn(r.Tenant, r.ID), NameIn(r.Tenant, r.Group) }
+	name := func(r *call.Reservation) {
+		r.ID, r.Group, r.Owner = NameIn(r.Tenant, strings.Clone(r.ID)), NameIn(r.Tenant, r.Group), strings.Clone(r.Owner)
+	}
 	if a.Standing != nil {
 		a.Standing = new(*a.Standing)
 		name(a.Standing)
@@ -81,6 +84,18 @@ func named(a call.Answer) *call.Answer {
 type asked struct {
 	check func(*call.Answer)
 	then  func(*call.Answer) // It may be nil.
+	lent  [][]byte           // The request's ids and owners lie in these, which are overwritten at its answer as the API's are.
+}
+
+func (by *asked) lend(r *call.Request) {
+	for _, text := range []*string{&r.ID, &r.Owner} {
+		bytes := []byte(*text)
+		*text, by.lent = unsafe.String(unsafe.SliceData(bytes), len(bytes)), append(by.lent, bytes) //nolint:gosec // That is the test.
+	}
+	r.Parts = slices.Clone(r.Parts)
+	for i := range r.Parts {
+		by.lend(&r.Parts[i])
+	}
 }
 
 func (c *Cluster) submit(m *world.Machine, r call.Request, then func(*call.Answer)) {
@@ -89,13 +104,14 @@ func (c *Cluster) submit(m *world.Machine, r call.Request, then func(*call.Answe
 		r = dated(m, r)
 		t = c.Check.Submitted(m, n, forChecker(r))
 	})
-	c.handOver(m, t, forNode(r), asked{func(a *call.Answer) { c.Check.Answered(t, a) }, then})
+	c.handOver(m, t, forNode(r), asked{check: func(a *call.Answer) { c.Check.Answered(t, a) }, then: then})
 }
 
 func (c *Cluster) handOver(m *world.Machine, t call.Ticket, r call.Request, by asked) {
 	if c.Trace != nil {
 		c.Logf("%v takes #%d %s", m, t, describeRequest(&r))
 	}
+	by.lend(&r)
 	c.waiting[t] = by
 	NodeOn(m).Submit(t, &r)
 }
@@ -111,6 +127,9 @@ func (c *Cluster) answered(m *world.Machine, t call.Ticket, given *call.Answer) 
 		return
 	}
 	delete(c.waiting, t)
+	for _, bytes := range by.lent {
+		clear(bytes)
+	}
 	if by.check(a); by.then != nil {
 		c.After(0, func() { by.then(a) })
 	}
