@@ -36,7 +36,7 @@ func (a *Arena) Free() {
 	if a == nil || a.items > mostItemsKept {
 		return
 	}
-	a.slabs.clear()
+	a.clearSlabs()
 	a.batches.clear()
 	a.texts.Clear()
 	a.items = 0

@@ -1597,7 +1597,7 @@ type slabs struct {
 	newUint64In                  slab[uint64]
 }
 
-func (s *slabs) clear() {
+func (s *slabs) clearSlabs() {
 	s.extendOperationIn.clear()
 	s.extendOptionIn.clear()
 	s.extendStringIn.clear()

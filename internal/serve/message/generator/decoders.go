@@ -103,7 +103,7 @@ func (o output) arena() {
 	for _, method := range methods {
 		o.line("%sIn slab[%s]", method, o.slabs[method].kind)
 	}
-	o.line("}\n\nfunc (s *slabs) clear() {")
+	o.line("}\n\nfunc (s *slabs) clearSlabs() {")
 	for _, method := range methods {
 		o.line("s.%sIn.clear()", method)
 	}
