@@ -159,6 +159,7 @@ A story is listed once, under the subject of its title.
 - [After `max_ttl` is lowered, long reservations cannot follow their path](lowered-max-ttl-blocks-moves.md)
 - [An added class demoted live sessions](added-class-demotes-live-sessions.md)
 - [An edge could spend the copy with which a new class limit starts](a-new-limits-copy-could-be-spent.md)
+- [Calls gave way to a detour that was counted twice](calls-gave-way-to-a-detour-that-was-counted-twice.md)
 - [A forecast ignored class limits](a-forecast-ignored-class-limits.md)
 - [An order to give way outlived its plan](an-order-to-give-way-outlived-its-plan.md)
 - [The two directions of a call moved apart](the-directions-of-a-call-moved-apart.md)

@@ -164,6 +164,9 @@ func (l *leader) weighDetours(node unit.NodeID) {
 	maps.DeleteFunc(fenced, elsewhere)
 	if len(copied)+len(risen) > 0 || l.sessions[node] != nil {
 		s := l.session(node)
+		if len(l.detours.copied.byEdge[node]) == 0 {
+			s.countAskedAt = l.site.Clock.Mono()
+		}
 		l.withhold(l.detours.copied, s, copied)
 		l.withhold(l.detours.risen, s, risen)
 		l.withhold(l.detours.fenced, s, fenced)
@@ -201,6 +204,26 @@ func (l *leader) redealIfKnown(id unit.LinkID) {
 
 // on is what counts against a link or one of its limits.
 func (d unclassed) on(link *ledger.Link) unit.Kbps { return d.byLink[link.Of] }
+
+// lastingCopies is the room of a link that others may have to give way for, and when that may rise. It leaves out the edges that
+// claim their own room, or are about to count. A copy is a whole quota of every class, and a refusal would outlast it.
+func (l *leader) lastingCopies(now unit.Mono, link unit.LinkID) (kbps unit.Kbps, risesAt unit.Mono) {
+	if kbps, risesAt = l.detours.copied.byLink[link], unit.Never; kbps == 0 {
+		return 0, risesAt
+	}
+	for _, node := range l.plan.Sharers(link) {
+		l.site.Pacer.Spend(work.Lookup)
+		copied, s := l.detours.copied.byEdge[node][link], l.sessions[node]
+		switch h := l.allocation(link).holders[node]; {
+		case copied == 0 || !s.inTouch:
+		case h != nil && h.waits():
+			kbps -= copied
+		case now < s.countAskedAt.Add(absenceWait):
+			kbps, risesAt = kbps-copied, min(risesAt, s.countAskedAt.Add(absenceWait))
+		}
+	}
+	return kbps, risesAt
+}
 
 // frozen is what is dealt to nobody of a link: its fences, and the room for detours.
 func (l *leader) frozen(link *ledger.Link) unit.Kbps {

@@ -114,13 +114,16 @@ func (l *leader) relieve(now unit.Mono, t *allocation) unit.Mono {
 			l.ask(h, &policy.Relief{Excess: true}) // An earlier leader may have had some refused.
 		}
 	}
+	wake := unit.Never
 	if !counting && len(r.nest) > 0 {
-		l.shareRelief(r, holders, young)
+		var detoured unit.Kbps
+		detoured, wake = l.lastingCopies(now, t.link.Of)
+		l.shareRelief(r, holders, young, detoured)
 	}
 	if young {
-		return r.since.Add(censusWait)
+		return min(wake, r.since.Add(censusWait))
 	}
-	return unit.Never
+	return wake
 }
 
 // thinNest ends the relief of whatever is no longer crowded, and returns the holders of each that still is.
@@ -144,11 +147,11 @@ func (l *leader) thinNest(r *relief) (holders [][]*holder) {
 
 // shareRelief asks the counted holders of each of a relief's nest to give way.
 // A young relief ends no refusal, since an edge claims room only once it has heard its reach.
-func (l *leader) shareRelief(r *relief, holders [][]*holder, young bool) {
+func (l *leader) shareRelief(r *relief, holders [][]*holder, young bool, detoured unit.Kbps) {
 	nest := make([]*policy.Crowding, len(r.nest))
 	for i, t := range r.nest {
 		holders[i] = slices.DeleteFunc(holders[i], func(h *holder) bool { return !l.counts(h) })
-		nest[i] = l.crowding(t.link, holders[i])
+		nest[i] = l.crowding(t.link, holders[i], detoured)
 	}
 	policy.Relieve(nest)
 	cut := false
@@ -166,10 +169,10 @@ func (l *leader) shareRelief(r *relief, holders [][]*holder, young bool) {
 	}
 }
 
-func (l *leader) crowding(link *ledger.Link, counted []*holder) *policy.Crowding {
+func (l *leader) crowding(link *ledger.Link, counted []*holder, detoured unit.Kbps) *policy.Crowding {
 	c := &policy.Crowding{Classes: max(len(l.plan.Classes), 1), Capacity: link.Capacity, Frozen: link.Quota + link.Fenced}
 	if !link.Draining() { // A detour by itself makes nobody give way, but its room is not free for those who wait.
-		c.Frozen += min(l.detours.copied.on(link), link.Capacity)
+		c.Frozen += min(detoured, link.Capacity)
 	}
 	for _, h := range counted {
 		edge := policy.Holding{Census: h.census}

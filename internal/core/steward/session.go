@@ -35,6 +35,7 @@ type session struct {
 	condition     view.Condition
 	outlook       outlook
 	count         wire.Displaced           // Its last.
+	countAskedAt  unit.Mono                // It came into touch then, or the plan's copy began to stand in for that.
 	arrivals      map[unit.LinkID]arrivals // The room that is kept for the reservations in that.
 	shorted       bool                     // A grant has been left out, since its count was awaited.
 	states        []wire.LinkState         // Its last full report had these.
@@ -131,6 +132,7 @@ func (l *leader) checkIn(s *session, machine unit.NodeID, m *wire.CheckIn) {
 // greet begins a full exchange with the account's current run.
 func (l *leader) greet(s *session, c ledger.Caller) {
 	s.caller, s.inTouch, s.announcements, s.heardAt = c, true, 0, l.site.Clock.Mono()
+	s.countAskedAt = s.heardAt
 	s.end.Restart()
 	l.list(s)
 }
