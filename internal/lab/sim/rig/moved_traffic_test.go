@@ -43,6 +43,21 @@ func (s *stage) changeLeaderOf(name string) {
 	s.Run(3 * time.Second)
 }
 
+func (s *stage) expectRoomWithoutTheEdgeUntilTheFilmEnds(film call.Request) {
+	s.Machines[silentEast].Kill()
+	s.changeLeaderOf(wayRound)
+	s.expectRoomBesideFilm("under a leader that has never heard the film's edge")
+
+	s.Start(silentEast)
+	s.Run(3 * time.Second)
+	s.ask(silentEast, call.Request{Op: call.Release, ID: film.ID})
+	s.Run(time.Second)
+	s.expectRoom(liveWest, unit.Gbps, "once the film has ended")
+	if s.settleDetours(); len(s.Plan().Detours) > 0 {
+		s.fatalf("the plan still has %+v", s.Plan().Detours)
+	}
+}
+
 // The steward waits for the dead edge to say whether it has a more important class to move.
 func TestNobodyTakesTheRoomWhileAnEdgeAwaitsItsTurnToMove(t *testing.T) {
 	keptEitherWay(t, protectedHubs, func(s *stage, dies bool) {
@@ -95,18 +110,7 @@ func TestAStrandedFilmKeepsItsRoomUntilItEnds(t *testing.T) {
 					s.fatalf("the plan does not rest with the film's detour: %+v", s.Plan().Detours)
 				}
 
-				s.Machines[silentEast].Kill()
-				s.changeLeaderOf(wayRound)
-				s.expectRoomBesideFilm("under a leader that has never heard the film's edge")
-
-				s.Start(silentEast)
-				s.Run(3 * time.Second)
-				s.ask(silentEast, call.Request{Op: call.Release, ID: film.ID})
-				s.Run(time.Second)
-				s.expectRoom(liveWest, unit.Gbps, "once the film has ended")
-				if s.settleDetours(); len(s.Plan().Detours) > 0 {
-					s.fatalf("the plan still has %+v", s.Plan().Detours)
-				}
+				s.expectRoomWithoutTheEdgeUntilTheFilmEnds(film)
 			})
 		})
 	}
@@ -299,18 +303,7 @@ func TestWhatWasStrandedBeforeFinishUpgradeKeepsItsRoomWithoutItsEdgeAndLeader(t
 						s.settleDetours()
 						s.expectRoomBesideFilm("after the upgrade")
 					}
-					s.Machines[silentEast].Kill()
-					s.changeLeaderOf(wayRound)
-					s.expectRoomBesideFilm("under a leader that has never heard the film's edge")
-
-					s.Start(silentEast)
-					s.Run(3 * time.Second)
-					s.ask(silentEast, call.Request{Op: call.Release, ID: film.ID})
-					s.Run(time.Second)
-					s.expectRoom(liveWest, unit.Gbps, "once the film has ended")
-					if s.settleDetours(); len(s.Plan().Detours) > 0 {
-						s.fatalf("the plan still has %+v", s.Plan().Detours)
-					}
+					s.expectRoomWithoutTheEdgeUntilTheFilmEnds(film)
 				}, func(s *stage) { s.FoundAt(plan.GrowthFeatures) })
 			})
 		}
