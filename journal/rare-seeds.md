@@ -170,6 +170,8 @@ These failed on builds in between:
 | --- | --- | --- |
 | 551 with pairs, from 280100000 | With [the rules for twins](holding-a-break-up.md) | 0 |
 | 1,500 from 280100000, and 500 with pairs from 280110000 | With the fixes for returned backups, declared halves and old leaders too | 1 |
+| 800 with pairs, from 280120000 | With the sounding of home too | 0 |
+| 1,500 from 280130000 | 5375632a | 1, [since fixed](bugs/a-refounding-stopped-a-pair-for-good.md) |
 
 **280110655, `worse-log`.** A clone broke while its original still led. The standby had told the clone where its log ended. 1.3 ms later it took one more frame from the original, which began a pairing and held no answer, and the clone's verdict came 2 ms after that. The checker compares with the disk at the verdict.
 Nothing was lost. A standby could refuse the frames of a run that it knows to be superseded, but a start that had died with its number would then stop a cut-off pair. Neither the product nor the checker was changed.

@@ -268,6 +268,7 @@ A story is listed once, under the subject of its title.
 - [A break erased the other half's better log](a-break-erased-the-other-halfs-better-log.md)
 - [A break passed over a backup that had returned](a-break-passed-over-a-backup-that-had-returned.md)
 - [A leader acted without hearing its home](a-leader-acted-without-hearing-home.md)
+- [A refounding stopped a pair for good](a-refounding-stopped-a-pair-for-good.md)
 - [A break passed over a half that was restarting](a-break-passed-over-a-half-that-was-restarting.md)
 - [A change left an edge with no backup that worked](an-edge-had-no-working-backup.md)
 - [A chunk that waited on a narrow line was taken for a backup's silence](queued-chunk-is-taken-for-silence.md)

@@ -475,9 +475,10 @@ func (l *Leader) Stranded() bool {
 	return l.Stuck() && l.head().Number.Generation() < l.home.Group.Generation
 }
 
-// Hopeless reports whether that machine cannot do so either, since it is retired or has another log.
+// Hopeless reports whether that machine cannot do so either, since it is retired, has another log, or takes none until home has struck it off.
 func (l *Leader) Hopeless() bool {
-	return l.Stranded() && (l.partner == nil || l.said.Shift != 0 && l.stream.shift == 0 && !l.NeedsBase())
+	refusesRefill := l.said.Fit && l.said.Has == wire.Point{} && l.said.Refused != 0
+	return l.Stranded() && (l.partner == nil || refusesRefill || l.said.Shift != 0 && l.stream.shift == 0 && !l.NeedsBase())
 }
 
 // View describes the pair.

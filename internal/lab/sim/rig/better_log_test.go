@@ -286,6 +286,25 @@ func TestKnownIssueACutOffPairWaitsForHomeIfItsStandbyIsStoppedWhileItsLeaderIsD
 	})
 }
 
+// A refounded home strikes nobody off for a run that it does not know.
+func TestAPairWhoseStandbyTakesNoRefillOutlastsARefounding(t *testing.T) {
+	couples(t, plan.TrustNever, func(c *couple) {
+		mend := c.loseMessages(func(from, _ unit.NodeID, m wire.Message) bool {
+			return slices.Contains(c.site(), from) && (is[*wire.Pair](m) || is[*wire.TakeNumber](m))
+		})
+		c.own.Kill()
+		c.Run(2 * time.Second)
+		c.stop(c.standby.ID)
+		c.StartOn(c.standby)
+		c.StartOn(c.own)
+		c.Run(2 * time.Second)
+		home, _ := c.Plan().Home(pairedEdge)
+		c.refound(home, c.site()...)
+		mend()
+		c.pairsAgain()
+	})
+}
+
 func TestAHalfThatIsDeclaredPutBackHasItsEdgeBreakOnce(t *testing.T) {
 	declare := func(c *couple, m *world.Machine) {
 		c.stop(m.ID)
