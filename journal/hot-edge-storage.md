@@ -21,11 +21,11 @@ Each cell has three runs. The first two rows shared a machine, and so did the la
 | **Requests without garbage, and all of these changes** | | **3.5, 2.9, 3.0** | **6.0, 8.0, 6.3** | **105** | **3.3, 4.0, 3.6** |
 | Aim | | 3 | 5 | 130 | 5 |
 
-The last column is `experiments/commits/run.py bin/headroom 6000`. So memory and the three edges meet their aims, 25,000 a second is at its aim in about half of the runs, and **62,500 a second misses.**
+The last column is `experiments/commits/run.py bin/headroom 6000`. So memory and the three edges meet their aims, **but 25,000 a second misses by a little in most runs, and 62,500 in all.**
 
 ## Garbage
 
-These are MB a second at 62,500 reserves a second, from allocation profiles of 3 s. Each row is one change, and each now reads under 0.2.
+These are MB a second at 62,500 reserves a second, from allocation profiles of 3 s. Each row is one change, and none is now above 0.2.
 
 | What was allocated | On the edge | On each backup | Now |
 | --- | --- | --- | --- |
@@ -64,7 +64,7 @@ The pacer now allows six seconds' allocation, up to 24 MiB or half of the live h
 
 ## Bursts
 
-Each row leaves one change out of the finished build. They are six runs at 25,000 a second.
+Each row leaves one change out. They are six runs at 25,000 a second. Here, and in the tables above, nearby backups asked for short pieces too.
 
 | Left out | p99, ms: the median, and the range | p99.9 |
 | --- | --- | --- |
@@ -76,7 +76,7 @@ Each row leaves one change out of the finished build. They are six runs at 25,00
 Only the last is clearly beyond the noise. So the garbage was most of the gain, although the first profile had blamed the volumes at this rate.
 
 - **Packing.** The pacer lengthens a step's turn by 20 events for each request, so a busy edge packed a volume in a few steps. It now packs two events for each new one, and the rest after a lull of 10 ms. It hurries when the log needs a volume, or events pile up.
-- **Sending.** A volume left for each backup in one stretch of 32 writes. The sender now hears its callers every 150 µs, unless another large message waits behind. A node that is near and keeps up asks for 64 KiB at a time, since a standby's frames queue behind a piece.
+- **Sending.** A volume left for each backup in one stretch of 32 writes. The sender now hears its callers every 150 µs, unless another large message waits behind. A standby that keeps up asks for 64 KiB at a time, since its frames queue behind a piece.
 - **Syncs.** An execution trace showed what no profile had. A plain `fsync` keeps Go's one processor until the monitor thread next looks, and that sleeps for up to 10 ms. Each volume synced its folder so, for 0.5 ms. Each new segment had the folder's stamp written again, which held it for up to 3 ms. `fsync.File` gives the processor up first.
 - **Writing.** A volume goes into the page cache 32 KiB at a time, as a new segment's zeros do. I did not time that alone.
 
@@ -96,12 +96,27 @@ These are shares of the edge's processor time at 50,000 a second on a disk, with
 | New segments, checkpoints and the stamp | 2% | 3% |
 | The collector's own goroutines | 0.5% | 0.3% |
 
-So the collector was never much of the time, only of the tail. Short pieces cost about 3% of the core.
+So the collector was never much of the time, only of the tail.
+
+## What was tried and taken out
+
+Short pieces for backups cost about 3% of the core in that profile, since each question is a full step. These are four runs, with 2 s at each rate, in the order of the rows.
+
+| p99, ms | 25,000 | 62,500 |
+| --- | --- | --- |
+| Short pieces for every nearby node | 3.5, 3.3, 2.8, 3.4 | 21, 22, 6.8, 33 |
+| The same, and [a scheduler slice of 100 µs](../experiments/syncs/short-slice.patch) for the threads that sync | 2.9, 3.7, 3.0, 5.2 | 6.5, 8.8, 8.6, 7.5 |
+| **Short pieces only for a standby,** as shipped | 3.2, 3.8, 3.0, 3.4 | 6.0, 9.4, 6.6, 6.4 |
+
+I cannot explain the first row's runs of 21 to 33 ms. Whichever build ran first had the worst runs in the next table too, so the order may be the cause.
+I suspected the edge's rest from yielding, which lasts 100 ms, but that never began in three runs at 37,500 a second on the busy machine.
+
+A pair gains nothing at 6,000 a second on trusted disks. In four runs of `verify/doors/pair/takeovers -takeovers 0 -trust-disk`, its p99 was 4.0 to 4.7 ms before and 3.7 to 4.4 after. Its processes have many cores there, so I have no figure for a pair of one-core machines.
 
 ## What stands in the way
 
 A request waits for the rest of one round of reading, deciding and committing, then for the frame that is in flight, and then for its own: about 2.5 rounds.
-A round takes 0.55 ms at 25,000 a second and 0.9 at 62,500, which gives the medians of 1.4 and 2.4 ms. Two rounds of the disk alone, at about 0.3 ms each, would be the limit.
+A round takes 0.55 ms at 25,000 a second and 0.9 at 62,500, which gives the medians of 1.4 and 2.4 ms. The limit is the disk's own: with no other work, [its p99 is 0.8 to 0.9 ms](where-a-paired-answer-waits.md#the-limit).
 At 62,500 a second the requests themselves fill about two thirds of the core, so a host that is a tenth slower for a moment makes each round much longer.
 
 To see what is left to gain in storage, I took its bulk work out altogether, which is unsafe. These are six runs at 62,500 a second, on a machine whose host was disturbed in some.

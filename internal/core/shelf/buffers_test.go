@@ -54,22 +54,24 @@ type asker struct {
 
 func (a *asker) Send(_ unit.NodeID, m wire.Message) { a.asked, _ = m.(*wire.AskPiece) }
 
-func TestOnlyAFarNodeOrOneThatIsBehindAsksForLongPieces(t *testing.T) {
+func TestAStandbyThatKeepsUpAsksForShortPieces(t *testing.T) {
+	const standby = former
+	layout := &plan.Plan{Nodes: []plan.Node{{Backups: []unit.NodeID{backup}, Standby: new(standby)}, {}, {StandbyOf: new(edge)}}}
 	for _, c := range []struct {
-		trip   time.Duration
-		offers int
+		node   unit.NodeID
+		offers uint64
 		long   bool
-	}{{time.Millisecond, 1, false}, {time.Millisecond, 2, true}, {20 * time.Millisecond, 1, true}} {
-		s, a := newTrio(MaxBytes).shelves[backup], new(asker)
-		s.c.Env = a
+	}{{standby, 1, false}, {standby, 2, true}, {backup, 1, true}} {
+		a := new(asker)
+		s := Open(Config{Self: layout.EdgeOf(c.node), Machine: c.node, Plan: layout, Env: a}, nil, 0)
 		r := s.row(edge)
 		p := r.peer(edge)
-		p.line.measure(leastPiece, c.trip)
-		for n := range uint64(c.offers) {
+		p.line.measure(leastPiece, time.Millisecond)
+		for n := range c.offers {
 			p.offers = append(p.offers, wire.Volume{First: n, Next: n + 1, Bytes: 4 * leastPiece})
 		}
 		if s.fetch(r, p); a.asked.Extra > 0 != c.long {
-			t.Errorf("with %d offers from %v away, it asks for %d bytes more than the least", c.offers, c.trip, a.asked.Extra)
+			t.Errorf("with %d offers, node %d asks for %d bytes more than the least", c.offers, c.node, a.asked.Extra)
 		}
 	}
 }

@@ -19,10 +19,6 @@ const (
 	leastPiece = 64 << 10
 	queueTime  = 25 * time.Millisecond
 	slowPiece  = 250 * time.Millisecond
-
-	// A long piece keeps the lender from its callers, and a standby from the frames that they wait for.
-	// So a node that is keeping up asks for the least, if the line is as quick as this.
-	nearby = 5 * time.Millisecond
 )
 
 // borrowPatience has the last question go out once expectFor is over. A reader may lose later events if it waits long for earlier ones.
@@ -113,7 +109,8 @@ func (s *Shelf) fetch(r *row, p *peer) unit.Mono {
 		return s.now
 	default:
 		ask := &wire.AskPiece{Owner: r.owner, Volume: t.volume, From: len(t.data)}
-		if t.tries == 0 && (t.borrowed || len(p.offers) > 0 || p.line.quickest > nearby) {
+		// The frames that a pair's callers wait for queue behind a piece, so a half that keeps up asks for the least.
+		if t.tries == 0 && (!s.isHalf(p) || t.borrowed || len(p.offers) > 0) {
 			ask.Extra = p.line.extra
 		}
 		s.c.Env.Send(p.node, ask)
