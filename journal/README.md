@@ -227,6 +227,7 @@ The [bug stories](bugs/README.md) have an index of their own, and [experiments](
 - [Readers must not stall admits](readers.md). Listings and watchers come after admits.
 - [Driving the node on one core](one-core-scheduling.md). Living with Go's scheduler on one core.
 - [Chasing the tail on one busy core](busy-core.md). What delays the slowest answers under load.
+- [A hot edge's storage, without garbage or bursts](hot-edge-storage.md). Frames, volumes and copies lie in memory that is used again.
 - [An edge's own path, beside a bare server](one-wake-up.md). Counting the context switches of one request.
 - [A lone request's path, and its packets](a-lone-requests-path.md). Datagrams, huge pages and three other changes gain nothing at p99 on separate machines.
 - [Copies that wake nobody](copies-wake-nobody.md). Backups read their copies when they are awake anyway.
