@@ -49,7 +49,7 @@ const (
 // Ticket pairs an answer with its request. The caller chooses it.
 type Ticket uint64
 
-// Request is one operation. The edge keeps no reference to it, but its answer may share the ID.
+// Request is one operation. The edge keeps no reference to it, but its answer may share its strings.
 // Its strings may be overwritten once it is answered.
 type Request struct {
 	Op     Op

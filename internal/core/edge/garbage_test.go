@@ -10,12 +10,13 @@ import (
 func TestThePlainCallsMakeNoGarbage(t *testing.T) {
 	const calls = 200
 	ensured := func(r *call.Request, _ int) { r.Op, r.Sequence = call.Ensure, 1 }
-	l := newLoaded(t, "", 5*calls, ensured)
+	l := newLoaded(t, "", 6*calls, ensured)
 	for i, c := range []struct {
 		name string
 		call call.Request
 	}{
 		{"Reserve", call.Request{Op: call.Reserve, Path: "tv", Rate: mbps, TTL: hour}},
+		{"a Reserve with an owner", call.Request{Op: call.Reserve, Path: "tv", Rate: mbps, TTL: hour, Owner: "home"}},
 		{"Extend", call.Request{Op: call.Extend, TTL: hour}},
 		{"Release", call.Request{Op: call.Release}},
 		{"the same Ensure", call.Request{Op: call.Ensure, Sequence: 1, Path: "tv", Rate: 8 * mbps, TTL: hour}},

@@ -57,7 +57,7 @@ func (d *Desk) reserve(r *call.Request, k book.Key, patient bool) *call.Answer {
 		if late := d.mayBeLate(r, d.Router.RouteOf(&entry)); late != nil && !d.admittedSinceBreak(&entry) {
 			return late
 		}
-		return d.reaffirm(r.ID, k, &entry)
+		return d.reaffirm(r, k, &entry)
 	}
 	if state == book.Dead && r.Revision != 0 && d.DeadByName(k) && d.MayRegain(k, r.Tenant, r.Revision, d.Router.Plan) {
 		state = book.Unknown
@@ -109,7 +109,7 @@ func (d *Desk) create(r *call.Request, k book.Key, first book.Entry, state book.
 	d.admits++
 	d.admitted += c.Rate
 	d.Admit(k, &c.Change, &d.replaced, book.Entry{}, call.Admitted)
-	return d.describe(r.ID, k, &c.Entry)
+	return d.describe(r, k, &c.Entry)
 }
 
 // end is a Release whatever the sequences are.
@@ -268,7 +268,7 @@ func (d *Desk) change(r *call.Request, k book.Key, choices []choice, old book.En
 	case refusal != nil:
 		return refusal
 	case d.changesNothing(k, c, old):
-		return d.describe(r.ID, k, &old)
+		return d.describe(r, k, &old)
 	}
 	movesFirst := c.SentHome && c.holdsAllOf(d.Text(k), &old)
 	if movesFirst {
@@ -281,5 +281,5 @@ func (d *Desk) change(r *call.Request, k book.Key, choices []choice, old book.En
 	if c.SentHome && !movesFirst {
 		d.announceMove(k, c, c.Entry)
 	}
-	return d.describe(r.ID, k, &c.Entry)
+	return d.describe(r, k, &c.Entry)
 }

@@ -34,9 +34,9 @@ func (d *Desk) awaitedBy(entry *book.Entry) *quota.Share {
 }
 
 // reaffirm answers a call that asks for what a live entry has already.
-func (d *Desk) reaffirm(id string, k book.Key, entry *book.Entry) *call.Answer {
+func (d *Desk) reaffirm(r *call.Request, k book.Key, entry *book.Entry) *call.Answer {
 	if refusal := d.unconfirmable(k, entry); refusal != nil {
 		return refusal
 	}
-	return d.describe(id, k, entry)
+	return d.describe(r, k, entry)
 }

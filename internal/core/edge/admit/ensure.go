@@ -265,7 +265,7 @@ func (d *Desk) withStanding(r *call.Request, k book.Key, a call.Answer) *call.An
 	if state != book.Live {
 		return &a
 	}
-	shown := d.describe(r.ID, k, &entry)
+	shown := d.describe(r, k, &entry)
 	if shown.Outcome != call.OK {
 		return shown
 	}

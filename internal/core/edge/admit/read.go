@@ -63,30 +63,46 @@ func (d *Desk) get(r *call.Request) *call.Answer {
 	if state != book.Live {
 		return d.absent(r, state)
 	}
-	return d.describe(r.ID, k, &entry)
+	return d.describe(r, k, &entry)
 }
 
 // describe answers with a live reservation.
-func (d *Desk) describe(id string, k book.Key, entry *book.Entry) *call.Answer {
+func (d *Desk) describe(r *call.Request, k book.Key, entry *book.Entry) *call.Answer {
 	switch {
 	case entry.Expires <= d.Clock.Latest():
 		return &untimed
 	case !d.Router.RouteOf(entry).Named:
 		return &planBehind
 	}
-	if entry.GroupLen|entry.OwnerLen|entry.TenantLen != 0 {
-		id = string(d.Text(k))
-	}
 	d.reply = call.Answer{Outcome: call.OK, Left: entry.Expires.Sub(d.Clock.Latest())}
-	d.present(&d.reply.Reservation, k, id, entry)
-	d.reply.Reservation.Incarnation = d.Mode().Incarnation
+	to := &d.reply.Reservation
+	if to.ID = r.ID; entry.GroupLen|entry.OwnerLen|entry.TenantLen != 0 {
+		text := d.Text(k)
+		id, group, owner := book.Split(text, entry)
+		to.ID, to.Group, to.Owner, to.Tenant = spelled(id, r.ID), spelled(group, r.Group), spelled(owner, r.Owner), spelled(book.TenantOf(text, entry), r.Tenant)
+	}
+	d.presentTerms(to, k, entry)
+	to.Incarnation = d.Mode().Incarnation
 	return &d.reply
+}
+
+// spelled returns a text of the book as a string, which is the request's own if that is the same.
+func spelled[T ~string](text []byte, asked T) T {
+	if string(text) == string(asked) {
+		return asked
+	}
+	return T(text)
 }
 
 // present shows a live entry.
 func (d *Desk) present(to *call.Reservation, k book.Key, text string, entry *book.Entry) {
+	events.PresentText(to, text, entry)
+	d.presentTerms(to, k, entry)
+}
+
+func (d *Desk) presentTerms(to *call.Reservation, k book.Key, entry *book.Entry) {
 	r := d.Router.RouteOf(entry)
-	events.Present(r.Names, to, text, entry)
+	events.PresentTerms(r.Names, to, entry)
 	to.Stranded = r.Astray
 	to.Unconfirmed = !d.vouchesFor(k, entry, charge.Shown)
 }

@@ -82,7 +82,7 @@ func (d *Desk) order(r *call.Request, k book.Key, choices []choice, old book.Ent
 	case stale && !d.sameTerms(k, &choices[0], &old) && !cameLast(r, &old):
 		return nil, &outdated // Somebody else chose these terms, and nobody has weighed the better options.
 	case stale:
-		standing := d.reaffirm(r.ID, k, &old)
+		standing := d.reaffirm(r, k, &old)
 		if standing.Outcome == call.OK {
 			standing.Stale = true
 		}

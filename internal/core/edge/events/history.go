@@ -263,10 +263,14 @@ func cost(n *record.Names) (memory, record int) {
 	return 128 + 24*len(n.Links) + texts, 8 + 2*len(n.Links) + texts
 }
 
-// Present shows an entry on a route with some names.
-func Present(n *record.Names, to *call.Reservation, text string, entry *book.Entry) {
+// PresentText shows an entry's id, group, owner and tenant.
+func PresentText(to *call.Reservation, text string, entry *book.Entry) {
 	to.ID, to.Group, to.Owner = book.Split(text, entry)
 	to.Tenant = unit.Tenant(book.TenantOf(text, entry))
+}
+
+// PresentTerms shows the rest of it, on a route with some names.
+func PresentTerms(n *record.Names, to *call.Reservation, entry *book.Entry) {
 	to.Path, to.Links, to.Class, to.Rate, to.Expires = n.Path, n.LinkNames, n.ShownClass, entry.Rate, entry.Expires
 	to.Began, to.Revision, to.LinkIDs = entry.Began, entry.Revised(), nil
 	if n.Path == "" {

@@ -345,6 +345,7 @@ func (r *reading) show(s *stored, names *record.Names, end uint64) {
 	dating := r.history.datingOf(s.Number)
 	r.page.Events = append(r.page.Events, call.Event{Sequence: r.history.sequence(s.Number), Kind: s.Kind, Note: s.Note, At: s.At.Add(dating.Later), TimeUnsure: dating.Unsure})
 	to := &r.page.Events[len(r.page.Events)-1].Reservation
-	Present(names, to, r.texts.Keep(s.text, cap(r.page.Events)), &s.entry)
+	PresentText(to, r.texts.Keep(s.text, cap(r.page.Events)), &s.entry)
+	PresentTerms(names, to, &s.entry)
 	to.Stranded, to.Unconfirmed = s.entry.Stranded, s.Unconfirmed
 }
