@@ -114,7 +114,7 @@ func (o *output) writeHeaders(id uint32, last bool, fields ...string) {
 }
 
 // indexedFields has the last few fields that the encoder wrote as one byte, which is their place in its table. They are
-// those of every answer, and its search for them would be a twentieth of a call's cost. It must be emptied whenever the table may change.
+// those of every answer, which spares the encoder its search for them. It must be emptied whenever the table may change.
 type indexedFields struct {
 	fields [4]struct {
 		name, value string
