@@ -201,6 +201,7 @@ The [bug stories](bugs/README.md) have an index of their own, and [experiments](
 - [Tenants and limits in the edge](tenants.md). Keeping callers apart within one edge.
 - [One table of who may call](who-may-call.md). Each method's role, scope and size, and ending calls at a revocation.
 - [Sharing an edge's API among tenants](fair-api.md). Keeping one tenant's flood from slowing the others.
+- [A quiet tenant beside a flood](floods.md). What its slowest calls wait for, and having a backlog stand aside.
 - [One address for every edge](gateway.md). The gateway, and what carries its calls.
 - [Diameter Rx](diameter-rx.md). The first design for admitting calls over Rx. **Partly superseded** by [Rx acts on the edge's record](rx-acts-on-the-edges-record.md). Its way of deciding to abort a call is gone.
 - [Kamailio asks through a shadow call](a-shadow-call-for-kamailio.md). Working around a module that misreads real SDP.
@@ -251,7 +252,8 @@ The [bug stories](bugs/README.md) have an index of their own, and [experiments](
 - [Every way in, and crowds at the door](crowds-at-the-door.md). Thousands of connections, and storms of new ones.
 - [A second reading of the gRPC server](grpc-review.md). What a second reader and h2spec found.
 - [Rereading the API port](port-review.md). Inputs that made an edge use too much memory.
-- [Winning back the stream after the hand-written codec went](stream-garbage.md). Garbage collection on the batch stream.
+- [Winning back the stream after the hand-written codec went](stream-garbage.md). Garbage collection on the batch stream. **Partly superseded** by [A request without garbage](request-path.md). The generator's pools are gone.
+- [A request without garbage](request-path.md). Reading requests into an arena, and why deciding was not halved.
 - [Why JSON was slow, and shedding a flood of it](json.md). Making JSON cheaper, and surviving too much of it.
 - [How nodes talk: plain frames over TLS](peer-transport.md). Why nodes do not use gRPC between themselves.
 - [Names and addresses](names-and-addresses.md). Surviving slow or wrong name servers.
