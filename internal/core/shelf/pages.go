@@ -29,10 +29,8 @@ func olderThan(v *wire.Volume, list []wire.Volume) int {
 
 // page is what a node says that it has. A backup or a standby leaves out what it has not synced, since its edge relies on the answer.
 func (s *Shelf) page(r *row, p *peer, before *wire.Volume) *wire.Catalogue {
-	from, to := 0, olderThan(before, r.volumes)
-	if to > pageVolumes {
-		from = olderThan(&r.volumes[to-pageVolumes], r.volumes) // Volumes of one age stay together.
-	}
+	to := olderThan(before, r.volumes)
+	from := max(to-pageVolumes, 0)
 	unsynced := func(v wire.Volume) bool { return (r.owner != s.c.Self || s.standingBy) && r.isSaving(v) }
 	m := s.catalogue(r, p, slices.DeleteFunc(slices.Clone(r.volumes[from:to]), unsynced))
 	m.Before, m.More = before, from > 0

@@ -196,8 +196,16 @@ func (s *Shelf) row(owner unit.NodeID) *row {
 
 func (r *row) lacks(v wire.Volume) bool { return r.held[beginningOf(v)].Volume.Next < v.Next }
 
+// byAge tells any two beginnings apart, since a row finds its volumes by it. A flood's volume comes before its abridgement.
 func byAge(a, b wire.Volume) int {
-	return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Next, b.Next), cmp.Compare(a.First, b.First), cmp.Compare(a.Stream, b.Stream))
+	order := cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Next, b.Next), cmp.Compare(a.First, b.First), cmp.Compare(a.Stream, b.Stream), cmp.Compare(a.Flooders, b.Flooders))
+	switch {
+	case order != 0, a.Abridged == b.Abridged:
+		return order
+	case a.Abridged:
+		return 1
+	}
+	return -1
 }
 
 // file lists a volume, in place of any with its beginning.

@@ -98,3 +98,33 @@ func TestAVolumeThatGivesWayAtOnceIsStillLent(t *testing.T) {
 		t.Errorf("the shelf has %v, and cannot lend the new volume", s.Own())
 	}
 }
+
+// A flood's volume and its abridgement have one age, and a backup may fetch either first.
+func TestAFloodsVolumesGiveWayBeforeAbridgementsOfTheSameEvents(t *testing.T) {
+	const pairs, wholeBytes = 20, 100 << 10
+	for _, order := range [][]bool{{false, true}, {true, false}} {
+		p := &plan.Plan{Nodes: make([]plan.Node, 1), CopyBytes: 1 << 20}
+		s := Open(Config{Plan: p, Env: new(frameCatcher), HasCopy: func(unit.NodeID) bool { return false }}, nil, 0)
+		for i := range uint64(pairs) {
+			for _, abridged := range order {
+				data := make([]byte, wholeBytes)
+				if abridged {
+					data = data[:wholeBytes/10]
+				}
+				s.Put(wire.Volume{First: 1 + i, Next: 2 + i, At: unit.Time(i), Flooders: wire.TenantList("").With("loud"), Abridged: abridged}, data)
+			}
+		}
+		abridgements, bytes := 0, 0
+		for _, v := range s.Own() {
+			if bytes += v.Bytes; v.Abridged {
+				abridgements++
+			}
+			if !s.Has(v) {
+				t.Errorf("%+v is listed, and not held", v)
+			}
+		}
+		if abridgements != pairs || bytes != s.rows[0].bytes || bytes > p.CopySize() {
+			t.Errorf("%d of %d abridgements are listed, and %d of %d bytes", abridgements, pairs, bytes, s.rows[0].bytes)
+		}
+	}
+}
