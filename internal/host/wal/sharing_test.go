@@ -78,7 +78,8 @@ func (u *user) keepOfSize(copies []disk.LogID, size int) {
 }
 
 func (u *user) poolHas(log disk.LogID, measure func(*pool) int) int {
-	p := u.worker(log).writer.pool
+	k, _ := u.worker(log)
+	p := k.writer.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return measure(p)
@@ -314,6 +315,23 @@ func TestAnIdleLogSeesThatAFullDiskHasRoomAgain(t *testing.T) {
 		leave(sharedRoom)
 		if time.Sleep(time.Second); full.Lacking == 0 || u.Space().Lacking > 0 {
 			t.Errorf("the log sees %+v while the disk is full, and then %+v", full, u.Space())
+		}
+	})
+}
+
+// A stopping node is still stepped. On a full disk it would give its older events up, and then deny that it has the only copy.
+func TestAStoreThatIsClosedStillTellsItsSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := newMemFS(1)
+		fs.space = leftToOthers + sharedRoom
+		u := openAs(t, fs, "data")
+		u.keepOfSize(twoCopies, 1<<20)
+		before := u.Space().Unused()
+		if err := u.Close(); err != nil {
+			t.Fatal(err)
+		}
+		if after := u.Space().Unused(); before <= 0 || after < before*7/8 {
+			t.Errorf("%d bytes were unused, and then %d", before, after)
 		}
 	})
 }

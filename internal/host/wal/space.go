@@ -15,9 +15,9 @@ const leftToOthers = 1 << 20
 // replicaRoom is how much more they leave for each replica's log, which takes that much before its first compaction has freed any.
 const replicaRoom = 2 << 20
 
-// Space says how much more the edge's log can be given. It never waits for the disk.
+// Space says how much more the edge's log can be given. It never waits for the disk, and after Close says what was last known.
 func (s *Store) Space() disk.Space {
-	if k := s.worker(disk.LogID{Kind: disk.Edge}); k != nil {
+	if k, _ := s.worker(disk.LogID{Kind: disk.Edge}); k != nil {
 		return k.writer.pool.space()
 	}
 	return disk.Space{}
