@@ -8,8 +8,8 @@ A model tester recorded what callers sent and heard while nodes failed, on real 
 | --- | --- | --- |
 | An earlier tester's, with every kind of call, tenants, streams, a gateway and an export. Its checker was unchanged. | Every kind that it has | 15 judged runs of about two minutes, with 60,000 to 120,000 operations each |
 | Wild atomic batches, which only look for a crash | Breaks, cuts, lowered links and takeovers | 78,000 batches and 153 faults |
-| A new one, with up to 47,000 operations a second at one edge. Some runs had 48 MiB of memory, disks of 24 to 60 MB, or a small `copy_size`. | The same, and disks that stall again and again | About 25 runs, and with the next row 25 million operations |
-| Steady sessions of three classes, with one cut for which television must give way | Takeovers, stewards' deaths, slow and full disks, and blackouts | About 15 runs, with 3,000 to 20,000 sessions |
+| A new one, with up to 47,000 operations a second at one edge. Some runs had 48 MiB of memory, disks of 24 to 60 MB, or a small `copy_size`. | The same, and disks that stall again and again | 25 runs, and with the next row 25 million operations |
+| Steady sessions of three classes, with one cut for which television must give way | Takeovers, stewards' deaths, slow and full disks, and blackouts | 15 runs, with 3,000 to 20,000 sessions |
 | Three edges that book all that they can after each step, with a pair, groups, class limits and `short_ttl` | Cuts and repairs of four kinds, stops, pauses, power losses and lost disks | 16 runs and 719 steps |
 
 The new checker holds each answer to what its id was told before, and each admit to an event. It reads all events twice. It sums each link and class limit by the answers, by the events, and by the routes that the routers would have. It was not tried on a spoiled record.
@@ -33,7 +33,7 @@ The earlier checker reported waits that ended early, which an `Ensure`'s now doe
 
 ## Leads
 
-- In one run, a fifth or so of a hot edge's stranded calls got `LINK_FULL` for 2 s from the plan with the detours, and 75 expired, although all would have fitted. It did not repeat. A build with prints showed that `spentReach` only grows while releases feed a trickle of moves, but that did not explain it.
+- In one run, some of a hot edge's stranded calls got `LINK_FULL` for 2 s from the plan with the detours, and 75 expired, although all would have fitted. It did not repeat. A build with prints showed that `spentReach` only grows while releases feed a trickle of moves, but that did not explain it.
 - On equal small disks, a standby that leads keeps no copies of other logs, so its log can outgrow what the edge's own node has room for. One pair stayed `unpaired` for the last 40 s of its run, even after every reservation had ended.
 - On small disks, `status` often still showed backups that were behind when the load had ended.
 - In the blackouts, a second one within a ttl ended sessions on a nearly empty uplink. Two fences of half the link each would explain that, but it was not checked.

@@ -579,6 +579,7 @@ A story is listed once, under the subject of its title.
 - [A cut cost an edge its events although a running backup had room](a-cut-cost-events-despite-a-roomy-backup.md)
 - [A disk that had been freed still lost events](a-freed-disk-still-lost-events.md)
 - [A flipped bit in a volume's label skipped events](a-flipped-bit-in-a-label-skipped-events.md)
+- [A flood of events crashed an edge's backups](a-flood-of-events-crashed-backups.md)
 - [A full leader lost events beside its standby](a-full-leader-lost-events-beside-its-standby.md)
 - [A JSON watch took a lagging edge for an unknown one](a-json-watch-took-a-lagging-edge-for-unknown.md)
 - [A lifted limit confirmed reservations with no event](lifted-limit-confirmed-with-no-event.md)
@@ -592,6 +593,7 @@ A story is listed once, under the subject of its title.
 - [A reader waited too briefly for a lender](a-reader-waited-too-briefly-for-a-lender.md)
 - [A recalled allowance dropped events, although both backups had been given space](a-recalled-allowance-dropped-events.md)
 - [A restart on a full disk lost events](a-restart-on-a-full-disk-lost-events.md)
+- [A slow stop forgot that it had the only copy of some events](a-slow-stop-forgot-its-only-events.md)
 - [A stop overlooked another edge's unreadable volume](a-stop-overlooked-anothers-unreadable-volume.md)
 - [A volume that gave way at once reached no backup](a-volume-that-gave-way-at-once-was-not-lent.md)
 - [A watch waited for ever at another edge's address](a-watch-waits-at-the-wrong-edge.md)

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAStoreThatIsClosedStillTellsItsSpace` failed without the fix. The tester's script had exit status 0 within two stops in each of four runs, and now has 4 in twelve stops of twelve.
+**Test.** `TestAStoreThatIsClosedStillTellsItsSpace` failed without the fix. With stalls of 0.6 s or more, the tester's script had exit status 0 within two stops in each of four runs, and now has 4 in twelve stops of twelve.
