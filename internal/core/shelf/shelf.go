@@ -343,11 +343,10 @@ func (s *Shelf) takeSlot() (slot uint32) {
 // save fills in a label's checksum, and writes it with a copy of some data, which it returns.
 func (s *Shelf) save(p *place, data []byte) []byte {
 	p.Check = p.check()
-	head := protowire.AppendBytes(s.takeBuffer(disk.VolumeHead+len(data)), codec.Marshal(&p.label))
-	stored := append(head, data...)
+	stored := append(protowire.AppendBytes(s.takeBuffer(disk.VolumeHead+len(data)), codec.Marshal(&p.label)), data...)
 	s.buffers.filled = append(s.buffers.filled, filled{*p, stored})
 	s.write(*p, slices.Clip(stored))
-	return stored[len(head):]
+	return stored[len(stored)-len(data):]
 }
 
 // Plan is the one that the shelf goes by.
