@@ -32,7 +32,7 @@ func TestAnIdleEdgeSeedsNewBackups(t *testing.T) {
 					s.wipe(keeper)
 					s.Start(keeper)
 					s.within(5*time.Second, "the backup is ready", s.ready(keeper))
-					s.AwaitBackups(backupLimit)
+					s.AwaitBackups(time.Second) // Within a few more, the frame of a renewal could do the seeding.
 				}
 				s.expectRestored(edge, ids)
 			})
