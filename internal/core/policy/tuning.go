@@ -33,8 +33,8 @@ const (
 	// The bands and buffers of one region take at most this share of a link that other regions use too.
 	regionSpread = 0.06
 	// A contested request counts for something, since the other link may ease.
-	contestedWeight = 0.1
-	contestMemory   = 3   // requests
+	contestedWeight = 0.01
+	contestMemory   = 2   // requests
 	thrift          = 0.5 // as in demand
 )
 
