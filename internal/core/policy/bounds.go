@@ -141,5 +141,13 @@ func (a *Allocator) leanSlack() unit.Kbps {
 		return most
 	}
 	spare := l.free - a.untrusted
-	return max(kbps(leanShare*float64(spare)), -leanEnds*spare, kbps(leanest*float64(l.capacity)))
+	return l.besideFences(max(kbps(leanShare*float64(spare)), -leanEnds*spare, kbps(leanest*float64(l.capacity))), a.untrusted)
+}
+
+// besideFences lowers idle slack to about the use while a fence stands. Each further break would fence it too, and leave less for the next.
+func (l *linkState) besideFences(slack, used unit.Kbps) unit.Kbps {
+	if l.unfenced == l.capacity {
+		return slack
+	}
+	return min(slack, max(used, kbps(leanStep*float64(l.unfenced))))
 }

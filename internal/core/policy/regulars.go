@@ -57,16 +57,17 @@ func (rs *regulars) ask(now unit.Mono, rate unit.Kbps) {
 }
 
 // ready is the slack that the next ones need: room for the largest, for one more if they come and go side by side, and for what
-// chance brings within a refill. It also returns when the first of them will have stayed away for too long.
+// chance brings within a refill. That is at most one more than have ever stood together.
+// It also returns when the first of them will have stayed away for too long.
 func (rs regulars) ready(now unit.Mono, refill time.Duration) (slack unit.Kbps, falls unit.Mono) {
 	falls = unit.Never
-	var largest, second unit.Kbps
+	var largest, second, away unit.Kbps
 	var variance float64 // in a second
 	for _, r := range rs {
 		if now >= r.until {
 			continue
 		}
-		falls = min(falls, r.until)
+		falls, away = min(falls, r.until), away+r.size*unit.Kbps(min(r.away, math.MaxUint8))
 		switch size := float64(r.size); {
 		case r.several:
 			largest, second = r.size, r.size
@@ -75,7 +76,7 @@ func (rs regulars) ready(now unit.Mono, refill time.Duration) (slack unit.Kbps, 
 			largest, second = r.size, largest
 		}
 	}
-	return largest + second + kbps(sureSwings*math.Sqrt(variance*seconds(refill))), falls
+	return min(largest+second+kbps(sureSwings*math.Sqrt(variance*seconds(refill))), away+largest), falls
 }
 
 // Ordinary is the slack that the edge's next ordinary requests need. It is zero unless the link is Sole.

@@ -14,10 +14,7 @@ import "headroom/internal/core/unit"
 func (l *linkState) soleBand(s *edgeState) (low, keep, high unit.Kbps) {
 	survivable, step := kbps(survivableFill*float64(l.unfenced)), kbps(leanStep*float64(l.unfenced))
 	taken := s.used + s.need
-	lean := l.unfenced - survivable - min(taken, survivable) - step
-	if l.unfenced < l.capacity { // Each further break would fence this slack too, and leave less for the next.
-		lean = min(lean, max(taken, 2*kbps(s.demand.peak), step))
-	}
+	lean := l.besideFences(l.unfenced-survivable-min(taken, survivable)-step, max(taken, 2*kbps(s.demand.peak)))
 	if taken <= survivable+step {
 		low, keep, high = leanBand(lean, step)
 		// With no more slack than this its sessions fit beside a fence, until it has used enough to speak up.

@@ -11,7 +11,7 @@ import (
 // for hours if the edge goes dark. Safety rests on none of this. journal/a-short-horizon.md has the measurements behind the figures.
 type margin struct {
 	largest        window // It has the highest rate of any reservation.
-	film           window // It has the highest rate that has raised the long use, up to widestFilm.
+	longest, film  window // These have the highest rate that has raised the long use, the latter up to widestFilm.
 	lately, risen  window // These have the highest rise in long use, and the sum of the rises.
 	burst, refused window // These have the sums of what is happening now.
 	trimmedAt      unit.Mono
@@ -81,6 +81,7 @@ func (s *Share) widestFilm() unit.Kbps {
 func (m *margin) note(now unit.Mono, rate, moreLong, widestFilm unit.Kbps) {
 	m.largest.raise(now, sizeSpan, rate)
 	if moreLong > 0 {
+		m.longest.raise(now, sizeSpan, rate)
 		if rate <= widestFilm {
 			m.film.raise(now, sizeSpan, rate)
 		}
@@ -119,7 +120,7 @@ func (m *margin) band(now unit.Mono, left, capacity, widestFilm, ordinary unit.K
 
 	// The room for one film gets no leeway on top. The link may have been wider when that came.
 	film := min(m.film.read(now, sizeSpan, &falls), widestFilm)
-	if risen > 0 || film > 0 {
+	if m.longest.read(now, sizeSpan, &falls) > 0 {
 		film = max(film, ordinary)
 	}
 	return marginBand{film, max(b.least, film), max(b.low, film), max(b.high, film), max(b.loose, film), max(b.most, film)}, falls

@@ -2,11 +2,13 @@ package rig_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/world"
 )
@@ -154,6 +156,130 @@ func TestHintsForAFullPathStarveNoOtherEdge(t *testing.T) {
 			}
 			for edge := range unit.NodeID(crowded) {
 				v.watch(crowded+edge, filmRate, time.Minute, 500*tick)
+			}
+		})
+	})
+}
+
+func TestWithAShortTTLAnUplinkLearnsALargeFilmThatComesSeldom(t *testing.T) {
+	scriptOn(t, ownUplink, 1, func(s *stage) {
+		s.changeAnyway(func(net *topology.Topology) { net.ShortTTL = time.Minute })
+		v := &regulars{stage: s, began: s.Now() + 3*time.Minute}
+		for range 12 {
+			v.watch(holder, filmRate, time.Hour, time.Second)
+			s.Run(22 * time.Second)
+		}
+		s.promise(v.rejected == 0, refused, fmt.Sprint(v.rejected, " films are rejected"))
+	})
+}
+
+// untrustedCore has so many edges on one link.
+func untrustedCore(edges int, capacity unit.Kbps) func() *topology.Topology {
+	return func() *topology.Topology {
+		net := withEvent(capacity, edges, 1)()
+		net.Edges, net.TrustDisk = net.Edges[edges:], plan.TrustNever
+		return net
+	}
+}
+
+// breakAll has every edge break, and returns once each has restored so many reservations.
+func (s *stage) breakAll(live ...int) {
+	for edge := range live {
+		s.Machines[edge].PowerOff()
+	}
+	for edge := range live {
+		s.Start(unit.NodeID(edge))
+	}
+	for i, count := range live {
+		edge := unit.NodeID(i)
+		s.within(10*time.Second, "the sessions are restored", func() bool { return s.ready(edge)() && s.Check.Edge(edge).Live == count })
+	}
+}
+
+func (s *stage) sessionsAt(edge unit.NodeID, count int, rate unit.Kbps) *sessions {
+	open := &sessions{stage: s, edge: edge}
+	for range count {
+		r := s.request("out", rate, time.Hour)
+		s.obtain(time.Second, "an admit", edge, r)
+		open.ids = append(open.ids, r.ID)
+	}
+	return open
+}
+
+// zap has one session after another end and come back, at about one a second for each of some edges.
+func (s *stage) zap(lasting time.Duration, all ...*sessions) {
+	for end := s.Now() + lasting; s.Now() < end; s.Run(world.Span{Max: 2 * time.Second / time.Duration(len(all))}.Draw(s.Rand)) {
+		open, r := all[s.Rand.IntN(len(all))], s.request("out", filmRate, time.Hour)
+		s.ask(open.edge, call.Request{Op: call.Release, ID: open.ids[0]})
+		s.obtain(time.Second, "an admit", open.edge, r)
+		open.ids = append(open.ids[1:], r.ID)
+	}
+}
+
+func TestASessionOutlastsManyPowerCutsOnAnAlmostEmptySharedLink(t *testing.T) {
+	scriptOn(t, untrustedCore(5, 10*unit.Gbps), 1, func(s *stage) {
+		open := s.sessionsAt(0, 1, 8*unit.Mbps)
+		for range 12 {
+			s.Run(4 * time.Second)
+			s.breakAll(1, 0, 0, 0, 0)
+			open.renewAll()
+		}
+	})
+}
+
+func TestFourViewersWhoChangeChannelRenewAfterAPowerLossOnTheirUplink(t *testing.T) {
+	scriptOn(t, untrustedCore(1, 250*unit.Mbps), 2, func(s *stage) {
+		open := s.sessionsAt(0, 4, filmRate)
+		s.Run(time.Second)
+		for _, id := range open.ids[:2] {
+			s.ask(0, call.Request{Op: call.Release, ID: id})
+		}
+		open.ids = append(open.ids[2:], s.sessionsAt(0, 2, filmRate).ids...)
+		s.zap(10*time.Second, open)
+		s.breakAll(4)
+		open.renewAll()
+	})
+}
+
+// The link is 40% full. In the control it is ten times as wide, and has ten times as many sessions.
+func TestKnownIssueSlackForOrdinaryRequestsTakesTheRoomToRenewOnASmallLink(t *testing.T) {
+	const edges = 8
+	knownBreach(t, untrustedCore(edges, 20*unit.Gbps), refused, func(s *stage, small bool) {
+		each := 40
+		if small {
+			each = 4
+			s.changeAnyway(func(net *topology.Topology) { net.Links[core].Capacity = 2 * unit.Gbps })
+		}
+		var all []*sessions
+		for edge := range unit.NodeID(edges) {
+			all = append(all, s.sessionsAt(edge, each, filmRate))
+		}
+		s.zap(15*time.Second, all...)
+		s.breakAll(slices.Repeat([]int{each}, edges)...)
+		for _, open := range all {
+			s.promise(open.renew() == 0, refused, "a session cannot renew")
+		}
+	})
+}
+
+// In the control there is no crowd.
+func TestKnownIssueBesideACrowdAQuietEdgeIsReadyForOnlyOneRequest(t *testing.T) {
+	const crowded = 3
+	knownBreach(t, withEvent(6*unit.Gbps, crowded, 10), refused, func(s *stage, crowd bool) {
+		s.seat(204, 2*crowded)
+		s.repeat(time.Second, func(v *regulars) {
+			for i := 0; crowd && i < 400; i++ {
+				edge, r := unit.NodeID(i%crowded), s.request("event", filmRate, time.Minute)
+				s.After(world.Span{Max: time.Second}.Draw(s.Rand), func() {
+					s.Hint(s.Machines[edge], r)
+					s.After(world.Span{Min: 50 * tick, Max: 900 * tick}.Draw(s.Rand), func() {
+						s.Ask(edge, r, nil)
+						s.After(100*tick, func() { s.Ask(edge, call.Request{Op: call.Release, ID: r.ID}, nil) })
+					})
+				})
+			}
+			for i := range unit.NodeID(2 * crowded) {
+				v.watch(crowded+i/2, filmRate, time.Minute, 500*tick)
 			}
 		})
 	})
