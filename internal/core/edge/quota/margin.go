@@ -120,8 +120,9 @@ func (m *margin) band(now unit.Mono, left, capacity, widestFilm, ordinary unit.K
 
 	// The room for one film gets no leeway on top. The link may have been wider when that came.
 	film := min(m.film.read(now, sizeSpan, &falls), widestFilm)
-	if m.longest.read(now, sizeSpan, &falls) > 0 {
-		film = max(film, ordinary)
+	if m.longest.read(now, sizeSpan, &falls) == 0 {
+		ordinary = 0
 	}
-	return marginBand{film, max(b.least, film), max(b.low, film), max(b.high, film), max(b.loose, film), max(b.most, film)}, falls
+	next, top := max(film, ordinary), max(film, ordinary+ordinary/4) // That figure wavers, and each raise costs a frame.
+	return marginBand{next, max(b.least, next), max(b.low, top), max(b.high, top), max(b.loose, top+ordinary/4), max(b.most, top+ordinary/4)}, falls
 }
