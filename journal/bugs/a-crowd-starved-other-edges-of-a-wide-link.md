@@ -7,7 +7,7 @@
 **Cause.** An edge fetched quota on every link of a path, for each hint and for the retry of each rejected request, although the small link could serve few of them. The steward served those before any edge's band.
 A ratchet made it worse. An edge's retries could keep whatever slack it had in hand, and its band was then topped up above that.
 
-**Fix.** There is one rule at each end, and either end helps without the other.
+**Fix.** There is one rule at each end. With only the edges upgraded, both cases have no rejects. With only the stewards, the hints cost none and the crowd 15 of 131.
 
 - A link is *swamped* if it has no room for a request beside the edge's retries and hints. The path's other links then keep nothing for that request or hint.
 - The steward leaves the other edges [the slack for their ordinary requests](../ordinary-requests-first.md) before it serves hints, or more than one retry of an edge.
@@ -15,5 +15,9 @@ A ratchet made it worse. An edge's retries could keep whatever slack it had in h
 Slack is also no longer guarded for a request that this link did not turn away, or that was told that the link is full. Each such guard rejected a first try for certain.
 
 **Cost.** A retry that a swamped link does admit may find too little on another link, and need a third try. Hints get at most half of what is free on a link that is not thin, if its edges need the rest.
+
+**A wrong first try.** A retry counted as swamped by its own hold, so a large request never got both of its links at once. `TestCallersThatKeepRetryingAreAllServedInTurn` caught that, and a retry is now never swamped.
+
+**What stays open.** A second model tester showed that a quiet edge beside busy ones is ready for only one request, so that the second of two that come together is rejected. The steward learns clumps from all of a link's edges together.
 
 **Tests.** `TestACrowdAtASmallLinkStarvesNoOtherEdgeOfAWideOne` and `TestHintsForAFullPathStarveNoOtherEdge` were the known issue's tests. The two cases on real processes now have 0 rejects in 118 and 134.

@@ -8,9 +8,11 @@ The opposite showed on an own uplink. Seven power losses ended the only session 
 **Cause.** [Lean slack](../room-after-a-break.md#lean-slack-on-untrusted-disks) bounded all slack by a part of the link, however many edges shared it and whatever they were asked for. On the uplink, each break fenced half of what was left as idle slack.
 
 **Fix.** The bound now takes only bands, buffers and stock that prevents next to no rejects. The [slack for ordinary requests](../ordinary-requests-first.md) stays.
-While a fence stands, a link's only sharer is dealt no more idle slack than its use, two of its largest requests or 3% of what is left.
+While a fence stands, a link's only sharer is dealt no more idle slack than its use, two of its largest requests or 3% of what is left. A second model tester showed the same on a shared link, whose untrusted edges now have that bound too.
+It does not bind while none of them has any use, so many power cuts still fence all of an idle shared link. That was found too late to rerun the fault tests, and is a known issue.
 
-**Cost.** On a link whose edges need more than the bound for their ordinary requests, a regional power cut fences that much more, and fewer sessions renew. That takes a link with under about 20 of the largest requests for each sharer, or clumps to match.
+**Cost.** On a link whose edges need more than the bound for their ordinary requests, a regional power cut fences that much more, and fewer sessions renew. That is a regression, which the second tester measured on real processes. With 8 edges on 2 Gbps that is 40% full, 11 of 32 sessions cannot renew, where all could. With 5 edges on 5 Gbps at 45%, it is 4 of 90.
+No amount of slack serves both there. A second request at each of those 8 edges is already 20% of the link, which is all that renewing leaves, and without it one request in a hundred comes too soon after another. Promise 5 wins.
 The case of a regional power cut at 40% still renews all 4,011 sessions. An edge that is cut off soon after a break has less to admit from.
 
-**Tests.** `TestABurstLeavesSlackForOtherEdges` and `TestASessionOutlastsManyPowerLossesOnAnAlmostEmptyLink` were known issues' tests.
+**Tests.** `TestABurstLeavesSlackForOtherEdges` and `TestASessionOutlastsManyPowerLossesOnAnAlmostEmptyLink` were known issues' tests. `TestASessionOutlastsManyPowerCutsOnAnAlmostEmptySharedLink` has the shared link.

@@ -13,7 +13,11 @@
 **Fix.** A link's only sharer notes which sizes of request keep coming back. It holds the largest, one more if they overlap, and what chance brings within a refill. Its quota and its long allowance both go by that figure, on the link and on each limit.
 An allowance that lacks it is raised at once, and not with the steward's next batch. The spans of one size are joined.
 
-**Cost.** On an uplink that has room for only a few requests, this slack can take the room that sessions need to renew after a break, from a fill of about half of what the slack leaves. That lasts until 16 s after the last such request, or for five of their usual gaps.
+**Cost.** On an uplink that has room for only a few requests, this slack can take the room that sessions need to renew after a break. That lasts until 16 s after the last such request, or for five of their usual gaps.
 On an own link, an edge that has had any request is ready for two long ones of that size, up to 20% of the link. All of that stays frozen if it goes dark.
 
-**Tests.** `TestAnOwnUplinkAdmitsBothOfTwoViewersWhoComeAndGo` and `TestWithAShortTTLAnEmptyUplinkAdmitsEveryLargeFilm` were the known issue's tests. The search has the other rows, in the seeds 3, 24 and 77.
+**A second model tester** found two faults in the first fix. Four viewers who changed channel on 250 Mbps were dealt slack for more than two others, and one could not renew after a power loss. The slack is now for at most one more than have ever stood together.
+And a film that came every 22 s was still rejected for ever, since the margin forgot long requests after 20 s. It now remembers them for five minutes.
+
+**Tests.** `TestAnOwnUplinkAdmitsBothOfTwoViewersWhoComeAndGo` and `TestWithAShortTTLAnEmptyUplinkAdmitsEveryLargeFilm` were the known issue's tests. The search has the other rows, in the seeds 24 and 77.
+`TestFourViewersWhoChangeChannelRenewAfterAPowerLossOnTheirUplink` and `TestWithAShortTTLAnUplinkLearnsALargeFilmThatComesSeldom` have the second tester's finds.

@@ -3,7 +3,7 @@ package policy
 import "headroom/internal/core/unit"
 
 // This file has the rule that an edge's next ordinary requests come first. The slack for them is each edge's floor, and as much of
-// its curve as prevents more than a negligible share of rejects. Hints, crowds of retries and boosts get only what that leaves,
+// its curve as prevents more than a negligible share of rejects. Hints and crowds of retries get only what that leaves,
 // and it is never held down for the sake of a fault. A link's only sharer measures it for itself, in regulars.go.
 // See journal/ordinary-requests-first.md.
 

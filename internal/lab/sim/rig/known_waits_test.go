@@ -112,7 +112,6 @@ func TestKnownIssueAStewardsBlackoutIsAddedToTheWaitForADeadEdgesQuota(t *testin
 	})
 }
 
-// Each loss fences over half of what the earlier fences have left, however little is in use.
 // Neither folder has heard of the other's move, so their originals could be running together.
 func TestKnownIssueTwoOfThreeThatAreMovedAtOnceNeedAttest(t *testing.T) {
 	knownIssue(t, firstEdges(3, plan.TrustNever)(), func(s *stage) bool {

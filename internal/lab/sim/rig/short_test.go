@@ -318,12 +318,13 @@ func TestKnownIssueALargeLongRequestWaitsForItsAllowance(t *testing.T) {
 }
 
 // Its films stay, its sessions come and go, and no allowance has to move.
+// Chance decides how many changes share a frame, which moves one run's figures by up to 1%. So this compares the sums of four.
 func TestShortTTLCostsACalmEdgeNoMessagesAndNoFrames(t *testing.T) {
 	t.Parallel()
-	cost := func(short time.Duration) (messages uint64, frames unit.Position) {
+	costOfOne := func(short time.Duration, seed uint64) (messages uint64, frames unit.Position) {
 		net := shortNetwork()
 		net.ShortTTL = short
-		s := stageOn(t, net, 1)
+		s := stageOn(t, net, seed)
 		if v := s.Play(func() {
 			s.begin()
 			edge, _ := s.cabinet()
@@ -340,6 +341,13 @@ func TestShortTTLCostsACalmEdgeNoMessagesAndNoFrames(t *testing.T) {
 			messages, frames = sent()-messages, position(s.Check.Edge(edge).Saved)-frames
 		}); v != nil {
 			t.Fatal(v)
+		}
+		return messages, frames
+	}
+	cost := func(short time.Duration) (messages uint64, frames unit.Position) {
+		for seed := range uint64(4) {
+			m, f := costOfOne(short, 1+seed)
+			messages, frames = messages+m, frames+f
 		}
 		return messages, frames
 	}

@@ -164,10 +164,10 @@ func TestHintsForAFullPathStarveNoOtherEdge(t *testing.T) {
 func TestWithAShortTTLAnUplinkLearnsALargeFilmThatComesSeldom(t *testing.T) {
 	scriptOn(t, ownUplink, 1, func(s *stage) {
 		s.changeAnyway(func(net *topology.Topology) { net.ShortTTL = time.Minute })
-		v := &regulars{stage: s, began: s.Now() + 3*time.Minute}
+		v := &regulars{stage: s, began: s.Now() + 5*time.Minute}
 		for range 12 {
 			v.watch(holder, filmRate, time.Hour, time.Second)
-			s.Run(22 * time.Second)
+			s.Run(40 * time.Second)
 		}
 		s.promise(v.rejected == 0, refused, fmt.Sprint(v.rejected, " films are rejected"))
 	})
@@ -282,5 +282,17 @@ func TestKnownIssueBesideACrowdAQuietEdgeIsReadyForOnlyOneRequest(t *testing.T) 
 				v.watch(crowded+i/2, filmRate, time.Minute, 500*tick)
 			}
 		})
+	})
+}
+
+// In the control the power fails only once.
+func TestKnownIssueManyPowerCutsFenceAllOfAnIdleSharedLink(t *testing.T) {
+	knownBreach(t, untrustedCore(5, 10*unit.Gbps), refused, func(s *stage, many bool) {
+		for cuts := 0; cuts == 0 || many && cuts < 8; cuts++ {
+			s.Run(4 * time.Second)
+			s.breakAll(0, 0, 0, 0, 0)
+		}
+		s.Run(time.Second)
+		s.promise(s.admitsSoon(0, s.request("out", filmRate, time.Minute)), refused, "an empty link is full")
 	})
 }
