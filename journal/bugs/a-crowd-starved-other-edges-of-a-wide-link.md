@@ -17,6 +17,8 @@ Slack is also no longer guarded for a request that this link did not turn away, 
 **Cost.** A retry that a swamped link does admit may find too little on another link, and need a third try. Hints get at most half of what is free on a link that is not thin, if its edges need the rest.
 
 **A wrong first try.** A retry counted as swamped by its own hold, so a large request never got both of its links at once. `TestCallersThatKeepRetryingAreAllServedInTurn` caught that, and a retry is now never swamped.
+A second model tester found that one huge hint for an uplink then spoilt the hints and retries of other callers, whose slack on it was in hand. A link now counts as swamped only for a request that lacks slack there.
+`TestAHugeHintForOneLinkSpoilsNoHintThatLacksSlackOnAnother` shows that.
 
 **What stays open.** A second model tester showed that a quiet edge beside busy ones is ready for only one request, so that the second of two that come together is rejected. The steward learns clumps from all of a link's edges together.
 

@@ -83,11 +83,11 @@ func (w *Weighing) weigh(now unit.Mono, k book.Key) {
 	}
 }
 
-// findSwamped marks the needs whose links are swamped, and reports whether there are any.
+// findSwamped marks the needs that lack slack on a swamped link, and reports whether there are any.
 func (w *Weighing) findSwamped(now unit.Mono, k book.Key) (found bool) {
 	for i := range w.Needs {
 		n := &w.Needs[i]
-		n.swamped = n.More > 0 && n.Share.gauge.Swamped(now, n.request(k))
+		n.swamped = n.More > n.Spare && n.Share.gauge.Swamped(now, n.request(k))
 		found = found || n.swamped
 	}
 	return found
