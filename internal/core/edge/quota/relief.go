@@ -57,13 +57,19 @@ type yielding struct {
 	doubtedIn unit.Term // as it has been since this term.
 	outdated  bool      // It was worked out under another plan, so it lapses whatever the steward does.
 
-	refused map[Giver]unit.Kbps
+	refused map[Giver]parting
 	sums    [plan.MaxClasses]unit.Kbps
 	pieces  [plan.MaxClasses]int // So many of the refused free anything.
 	byLot   map[lot]unit.Kbps
 
 	told   *policy.Census
 	toldAt unit.Mono
+}
+
+// parting is what a share remembers of a giver that is to go.
+type parting struct {
+	frees     unit.Kbps
+	elsewhere bool // Only another link needs its room, so this one counts it as going but does not refuse it.
 }
 
 // lot names the givers of a class that would each free the same amount.
@@ -73,15 +79,16 @@ type lot struct {
 }
 
 func (y *yielding) set(g Giver, frees unit.Kbps) {
+	was := y.refused[g]
 	y.drop(g)
-	y.refused[g] = frees
+	y.refused[g] = parting{frees, was.elsewhere}
 	y.sums[g.rank] += frees
 	y.pieces[g.rank] += int(min(frees, 1))
 	y.byLot[lot{g.rank, frees}] += frees
 }
 
 func (y *yielding) drop(g Giver) {
-	l := lot{g.rank, y.refused[g]}
+	l := lot{g.rank, y.refused[g].frees}
 	delete(y.refused, g)
 	y.sums[g.rank] -= l.size
 	y.pieces[g.rank] -= int(min(l.size, 1))
@@ -96,7 +103,7 @@ func (s *Share) yielder() *yielding {
 	}
 	y := s.yielding
 	if y.refused == nil {
-		y.refused, y.byLot = map[Giver]unit.Kbps{}, map[lot]unit.Kbps{}
+		y.refused, y.byLot = map[Giver]parting{}, map[lot]unit.Kbps{}
 	}
 	return y
 }
@@ -150,7 +157,7 @@ func (q *Accounts) HasClassAfter(rank int) bool { return rank+1 < len(q.plan.Cla
 
 // Refusal returns the answer to whatever would keep a giver on the share for longer, if that has been refused, or else nil.
 func (q *Accounts) Refusal(s *Share, g Giver) *call.Answer {
-	if !s.relief().Excess || !q.Refused(s, g) {
+	if !s.relief().Excess || !q.Refused(s, g) || s.yielding.refused[g].elsewhere {
 		return nil
 	}
 	return s.GivesWay(g.rank)
@@ -216,13 +223,15 @@ func (q *Accounts) GiveWay(shares []*Share, g Giver, rate unit.Kbps) (refusal *c
 	}
 	links := []*Share{shares[i].Of}
 	for _, s := range shares {
-		if cut := s.relief().Cut; cut != nil && g.rank >= cut.Rank || q.mayPardonFor(s, g) {
+		if cut := s.relief().Cut; cut != nil && g.rank >= cut.Rank {
 			links = append(links, s.Of)
 		}
 	}
 	for _, s := range shares {
-		if s.relief().Excess && slices.Contains(links, s.Of) {
+		if needed := s.relief().Excess && slices.Contains(links, s.Of); needed || q.mayPardonFor(s, g) {
+			elsewhere := !needed && q.Refusal(s, g) == nil
 			q.Refuse(s, g, rate)
+			s.yielding.refused[g] = parting{s.yielding.refused[g].frees, elsewhere}
 		}
 	}
 	return q.Refusal(shares[i], g)
@@ -265,9 +274,10 @@ func (q *Accounts) Recount(s *Share, g Giver, rate unit.Kbps) {
 			continue
 		}
 		frees, flows := q.partOf(s, g, rate)
-		lasts = lasts || flows
-		if y.drop(g); lasts {
+		if lasts = lasts || flows; lasts {
 			y.set(g, frees)
+		} else {
+			y.drop(g)
 		}
 	}
 }

@@ -59,3 +59,44 @@ func TestADeadEdgesRoomPardonsNobody(t *testing.T) {
 		}
 	})
 }
+
+// The core has room for the film, but is over its capacity beside the dead edge's quota.
+func TestASessionThatOnlyOneLinkRefusedRenewsOnceThatLinkIsRaised(t *testing.T) {
+	scriptOn(t, ranked, 2, func(s *stage) {
+		edges := s.Others(s.leaderOf(core), s.leaderOf(detour))
+		film := s.admitted(edges[0], "tv", unit.Gbps, "core", "detour")
+		s.admitted(edges[1], "calls", 3*unit.Gbps, "core")
+		s.Machines[edges[1]].Kill()
+		s.Run(5 * time.Second)
+		resize := func(detourTo unit.Kbps) {
+			s.propose(s.edited(func(net *topology.Topology) {
+				net.Links[core].Capacity, net.Links[detour].Capacity = 3*unit.Gbps, detourTo
+			}))
+			s.Run(3 * time.Second)
+		}
+		resize(capacity)
+		s.promise(s.renewsInASecond(edges[0], film), refused, "the film gives way for a dead edge")
+		resize(500 * unit.Mbps)
+		s.promise(!s.renewsInASecond(edges[0], film), check.WrongWay, "the film does not give way")
+		resize(capacity)
+		s.promise(s.renewsInASecond(edges[0], film), refused, inVain)
+	})
+}
+
+// In the control the sessions have no group.
+func TestKnownIssueNoSurplusGoesBackToAGroup(t *testing.T) {
+	knownBreach(t, ranked, refused, func(s *stage, grouped bool) {
+		film := s.request("out", unit.Gbps, time.Minute)
+		if film.Class = "tv"; grouped {
+			film.Group = "channel"
+		}
+		s.obtain(time.Second, "the film", 0, film)
+		leaving := s.admitted(1, "calls", unit.Gbps, "core")
+		large := s.admitted(2, "tv", 4*unit.Gbps, "core")
+		if s.lowerCore(1500 * unit.Mbps); s.renewsInASecond(0, film) || s.renewsInASecond(2, large) {
+			s.t.Error("television does not give way")
+		}
+		s.ask(1, call.Request{Op: call.Release, ID: leaving.ID})
+		s.promise(s.renewsInASecond(0, film), refused, inVain)
+	})
+}
