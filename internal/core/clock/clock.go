@@ -169,6 +169,14 @@ func (c *Clock) Latest() unit.Time {
 	return max(c.now.Add(max(0, c.offset())), max(c.wall, c.told)+unit.Time(c.mono))
 }
 
+// Guess is Now if that is trusted, and otherwise the wall clock's time unless that is earlier. Unlike Latest, no single peer can move it.
+func (c *Clock) Guess() unit.Time {
+	if c.trusted {
+		return c.now
+	}
+	return max(c.now, c.wall+unit.Time(c.mono))
+}
+
 // Lead bounds how far Now may be ahead of the true time. It exceeds MaxLead only as far as the
 // time may have strayed since peers agreed with it.
 func (c *Clock) Lead() time.Duration { return c.bound(1) }

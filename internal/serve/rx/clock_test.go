@@ -8,6 +8,9 @@ import (
 	"github.com/fiorix/go-diameter/v4/diam"
 	"github.com/fiorix/go-diameter/v4/diam/avp"
 	"github.com/fiorix/go-diameter/v4/diam/datatype"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	v1 "headroom/api/headroomv1"
 )
 
 func lasting(seconds uint32) *diam.AVP {
@@ -35,6 +38,19 @@ func TestAWrongClockMisstatesNoLifetime(t *testing.T) {
 		if got := w.gateway().connect(proxy).gets(diam.Success, proxy.AAR(theCall)).Lifetime(); got != time.Until(ends).Truncate(time.Second) {
 			w.Errorf("the lifetime is %v", got)
 		}
+	})
+}
+
+func TestAnEventWhoseTimeIsAGuessShortensNoCall(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p := w.gateway().call()
+		w.edge.do(func() {
+			guess := &v1.Event{Kind: v1.Kind_KIND_RELEASED, At: timestamppb.New(time.Now().Add(2 * lifetime)), TimeUnsure: new(true), Reservation: &v1.Reservation{Id: "film"}}
+			w.edge.events = append(w.edge.events, guess)
+		})
+		w.pass(time.Second)
+		w.edge.become(dead)
+		p.gets(diam.Success, proxy.AAR(theCall))
 	})
 }
 

@@ -192,7 +192,7 @@ func isOurs(page edgePage, r *v1.Reservation) bool { return page.GetOneTenant() 
 // note takes in what an edge has shown of a reservation. It reports false if the table has no room for that.
 func (s *Server) note(e *edge, page edgePage, event *v1.Event) (fitted bool) {
 	r, kind := event.Reservation, event.Kind
-	if event.At != nil {
+	if event.At != nil && !event.GetTimeUnsure() { // A guess can lie hours ahead.
 		e.clock.hasPassed(event.At.AsTime())
 	}
 	k, d, ok := keyIn(r.GetId())

@@ -64,7 +64,7 @@ func (rec *Store) RecordEvent(k book.Key, v book.Event, text []byte, entry book.
 	}
 	now := rec.clock.Now()
 	if rec.Dates {
-		if news := rec.History.Date(!rec.clock.Trusted(), rec.clock.Latest().Sub(now)); news != nil {
+		if news := rec.History.Date(!rec.clock.Trusted(), rec.clock.Guess().Sub(now)); news != nil {
 			rec.enc.Note(record.NoteEvents, news)
 		}
 	}

@@ -101,6 +101,7 @@ type edge struct {
 	latest       map[unit.IncarnationID]unit.Mark // the last of those in each incarnation
 	paired       unit.Mark                        // Home lists both halves, by the word of this run. It is zero otherwise.
 	machines     map[*world.Machine]unit.Time     // when a process was last seen on each
+	wrongWall    bool                             // one of those has had a wrong wall clock
 	crashes      int
 	forfeited    bool        // an operator has had its quota taken,
 	forfeitedAt  call.Ticket // last before this request

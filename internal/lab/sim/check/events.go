@@ -141,11 +141,15 @@ func (c *Checker) vouchForCursor(o *op, cursor call.EventCursor) {
 // checkThinned checks a page that may lack some of the events between its cursors. Each of those must be a renewal, or lie in a gap that it tells of.
 func (c *Checker) checkThinned(o *op, page *call.Page) {
 	given := map[uint64]bool{}
+	var passed unit.Time
 	for i, event := range page.Events {
 		c.noteSequence(o, event)
 		given[event.Sequence] = true
-		if i > 0 && (event.Sequence <= page.Events[i-1].Sequence || event.At < page.Events[i-1].At && !page.Events[i-1].TimeUnsure) {
+		if i > 0 && (event.Sequence <= page.Events[i-1].Sequence || event.At < passed) {
 			c.Fail(BadEvents, "n%d shows %+v after %+v", o.edge.id, event, page.Events[i-1])
+		}
+		if !o.edge.mayLieAhead(event) {
+			passed = event.At
 		}
 	}
 	for _, event := range o.knownWithin(page) {
@@ -238,11 +242,14 @@ func (c *Checker) MayBeginAt(id unit.NodeID, sequence uint64) bool {
 	return c.plan.ReusesID(id) && !slices.ContainsFunc(c.edge(id).incarnations, precedes)
 }
 
-// lastSure is the time of the last event before one whose time is not marked as a guess. A guess from a fast wall clock can lie ahead of later events.
-func (v *eventRecord) lastSure(before uint64) unit.Time {
-	for before--; v.shown[before].TimeUnsure; before-- {
+// mayLieAhead reports whether an event may be dated after later ones. Only a guess from a wrong wall clock may.
+func (e *edge) mayLieAhead(event call.Event) bool { return event.TimeUnsure && e.wrongWall }
+
+// passedBefore is the time that an event may not be dated before.
+func (in *incarnation) passedBefore(number uint64) unit.Time {
+	for number--; in.edge.mayLieAhead(in.events.shown[number].Event); number-- {
 	}
-	return v.shown[before].At
+	return in.events.shown[number].At
 }
 
 // play goes through the events that have been shown, as far as they have no gap.
@@ -253,7 +260,7 @@ func (c *Checker) play(in *incarnation) {
 		event := v.shown[v.next].Event
 		id := event.Reservation.ID
 		switch _, live := v.live[id]; {
-		case event.At < v.lastSure(v.next):
+		case event.At < in.passedBefore(v.next):
 			c.Fail(BadEvents, "event %d of n%d is dated before the one that it follows", v.next, in.edge.id)
 		case !in.followsInSequence(v.next):
 			c.Fail(BadEvents, "event %d of n%d has the sequence %d, after %d", v.next, in.edge.id, event.Sequence, v.shown[v.next-1].Sequence)

@@ -48,6 +48,7 @@ func (c *Checker) RestsOnTrust(m *world.Machine) {
 // followRun notes a process's run. A new one leaves the edge's other machines with old disks.
 func (c *Checker) followRun(p *process) {
 	e, now := p.edge, p.view.Written
+	e.wrongWall = e.wrongWall || p.machine.Clock.Off() != 0
 	if e.machines[p.machine] = c.world.Time(); !p.decided() {
 		return
 	}

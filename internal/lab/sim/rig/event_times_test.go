@@ -7,6 +7,7 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/check"
 )
 
@@ -37,6 +38,29 @@ func TestAReleaseAtAnEdgeThatIsAloneIsDatedByItsWallClockAndMarked(t *testing.T)
 			c.m.Kill()
 			c.StartOn(c.m)
 			c.within(5*time.Second, "the edge is ready", c.ready(c.id))
+		}
+	})
+}
+
+func TestANeighboursFastClockDatesNoRelease(t *testing.T) {
+	scriptOn(t, outposts(plan.TrustUnset), 2, func(s *stage) {
+		c := s.outpost()
+		neighbour := s.Machines[s.Others(c.id)[3]] // The edge compares its time with this one.
+		c.Isolate([]unit.NodeID{c.id, neighbour.ID})
+		c.m.PowerOff()
+		neighbour.PowerOff()
+		neighbour.Clock.Step = time.Hour
+		c.StartOn(neighbour)
+		c.StartOn(c.m)
+		c.Run(aloneWithin)
+		sent := c.Time()
+		c.ask(c.id, call.Request{Op: call.Release, ID: c.film.ID})
+		neighbour.Clock.Step = 0
+		c.HealAll()
+		c.within(10*time.Second, "the edge is ready", c.ready(c.id))
+		events, _ := c.readOn(c.id, call.EventCursor{})
+		if e := events[len(events)-1]; e.Kind != call.Released || !e.TimeUnsure || e.At.Sub(sent).Abs() > time.Second {
+			c.failf(check.BadEvents, "with a Release sent at %v, there is the event %+v", sent, e)
 		}
 	})
 }
