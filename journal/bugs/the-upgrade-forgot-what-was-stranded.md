@@ -12,6 +12,6 @@
 
 **Cost.** The command makes one more call for each edge, and fails while an edge cannot say what it has booked.
 
-**What remains.** A fence on a former route from before the upgrade gets no room, unless a restored reservation lies on that route too.
+**What remains.** A fence on a former route from before the upgrade gets no room, unless a restored reservation lies on that route too. That was [partly fixed later](a-fence-from-before-the-upgrade-got-no-room.md).
 
 **Tests.** `TestWhatWasStrandedBeforeFinishUpgradeKeepsItsRoomWithoutItsEdgeAndLeader`, `TestAnUpgradeKeepsRoomForWhatAnEdgeHasLeftOnAFormerRoute`.

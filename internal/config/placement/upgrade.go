@@ -22,20 +22,28 @@ func Upgrade(old *plan.Plan, to plan.Features) *plan.Plan {
 // KeepStranded gives an upgrade a detour for each edge that may have bookings on a route which its path has left.
 // read fetches some stewards' books with their holders, and next must not be shared yet.
 func KeepStranded(old, next *plan.Plan, uses map[unit.NodeID]view.Uses, read func([]unit.StewardID) (Books, error)) error {
-	// Which route a protected path takes is known only once the books are read.
+	usual := old
+	if len(old.Outages) > 0 {
+		var err error
+		if usual, err = routeAround(old, nil, old.RoutedAt); err != nil {
+			return err
+		}
+	}
+	// Which route a protected path takes, and who has a fence, is known only once the books are read.
 	possible := *next
-	if possible.Detours = leftBehind(old, next, uses, nil); len(possible.Detours) == 0 {
+	if possible.Detours = leftBehind(old, next, usual, uses, nil); len(possible.Detours) == 0 {
 		return nil
 	}
 	books, err := read(StewardsOfDetours(&possible))
 	if err != nil {
 		return err
 	}
-	books.replaceDetours(old, next, slices.Clone(old.Detours), leftBehind(old, next, uses, books.links(old)))
+	books.replaceDetours(old, next, slices.Clone(old.Detours), leftBehind(old, next, usual, uses, books.links(old)))
 	return CheckSize(next)
 }
 
-func leftBehind(old, next *plan.Plan, uses map[unit.NodeID]view.Uses, links map[unit.LinkID]*view.Link) (made []plan.Detour) {
+// leftBehind takes the plan without its outages for usual. An edge cannot say where what it has forgotten lies, so a fence there counts too.
+func leftBehind(old, next, usual *plan.Plan, uses map[unit.NodeID]view.Uses, links map[unit.LinkID]*view.Link) (made []plan.Detour) {
 	unread, down := func(l unit.LinkID) bool { return links[l] == nil }, func(l unit.LinkID) bool { return links[l] != nil && links[l].Down }
 	for node := range unit.NodeID(len(old.Nodes)) {
 		var former []plan.FormerPath
@@ -50,6 +58,15 @@ func leftBehind(old, next *plan.Plan, uses map[unit.NodeID]view.Uses, links map[
 			inPlace := stays && !slices.ContainsFunc(deciding(paths[i]), unread) && slices.Equal(u.Links, paths[i].Current(down))
 			if u.Path != "" && !inPlace {
 				former = append(former, old.WhollyBooked(u.Path, u.Links))
+			}
+		}
+		mayBeFenced := func(l unit.LinkID) bool {
+			return unread(l) || slices.ContainsFunc(links[l].Holders, func(h view.Holder) bool { return h.Node == node && h.Fence })
+		}
+		for _, was := range usual.Nodes[node].Paths {
+			i, stays := plan.FindPath(paths, was.Name)
+			if stays && !slices.Equal(was.Links, paths[i].Links) && slices.ContainsFunc(was.Links, mayBeFenced) {
+				former = append(former, old.WhollyBooked(was.Name, was.Links))
 			}
 		}
 		if len(former) > 0 {

@@ -310,6 +310,56 @@ func TestWhatWasStrandedBeforeFinishUpgradeKeepsItsRoomWithoutItsEdgeAndLeader(t
 	}
 }
 
+func TestAFenceFromBeforeFinishUpgradeGetsRoomOnTheWayRound(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		net func() *topology.Topology
+		cut func(*stage)
+	}{
+		"by an outage": {twoHubs, func(s *stage) { s.orderOutage("EAST", false) }},
+		"by protect":   {protectedHubs, func(s *stage) { s.declare("EAST/east", true) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, c.net, 2, func(s *stage) {
+				s.forgetFilm()
+				c.cut(s)
+				s.settleDetours()
+				s.finishUpgrade()
+				s.expectRoomBesideFilm("after the upgrade")
+				s.Run(2*time.Minute + 25*time.Second)
+				s.settleDetours()
+				s.expectRoom(liveWest, unit.Gbps, "once the fence has ended")
+			}, func(s *stage) { s.FoundAt(plan.GrowthFeatures) })
+		})
+	}
+}
+
+func (s *stage) finishUpgrade() {
+	s.enactEverywhere(s.Upgraded(plan.MendedFeatures), nil)
+	s.Run(time.Second)
+	s.settleDetours()
+}
+
+// The film is booked on the way round, and its traffic returns with the repair. In the control the upgrade is finished first.
+func TestKnownIssueAFenceOnAFormerDetourGetsNoRoomAtFinishUpgrade(t *testing.T) {
+	knownBreach(t, twoHubs, check.Overbooked, func(s *stage, late bool) {
+		if !late {
+			s.finishUpgrade()
+		}
+		s.orderOutage("EAST", false)
+		s.settleDetours()
+		s.forgetFilm()
+		s.orderOutage("EAST", true)
+		if s.settleDetours(); late {
+			s.finishUpgrade()
+		}
+		admitted := false
+		s.Ask(liveEast, s.vod("tv", 700, time.Minute), func(a *call.Answer) { admitted = a.Outcome == call.OK })
+		s.Run(time.Second)
+		s.promise(!admitted, check.Overbooked, "a neighbour books the room that the film takes")
+	}, func(s *stage) { s.FoundAt(plan.GrowthFeatures) })
+}
+
 // The fence on the protection holds only idle slack, since the edge had moved everything back long before.
 func TestAFenceDoesNotFollowACutThatItsEdgeHadLeftBehind(t *testing.T) {
 	scriptOn(t, protectedHubs, 2, func(s *stage) {

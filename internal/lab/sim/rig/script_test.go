@@ -240,10 +240,13 @@ func (s *stage) conclude() {
 const refused check.Name = "refused"
 
 // knownBreach plays a story twice. With its trigger it is expected to end in one breach, and without it there must be none.
-func knownBreach(t *testing.T, net func() *topology.Topology, breach check.Name, story func(s *stage, triggered bool)) {
+func knownBreach(t *testing.T, net func() *topology.Topology, breach check.Name, story func(s *stage, triggered bool), setUp ...func(s *stage)) {
 	t.Parallel()
 	play := func(triggered bool) *check.Violation {
 		s := stageOn(t, net(), 1)
+		for _, f := range setUp {
+			f(s)
+		}
 		return s.Play(func() { s.begin(); story(s, triggered) })
 	}
 	if v := play(false); v != nil {
