@@ -82,6 +82,11 @@ tests:
       - {eval_time: 0m, alertname: LightIsBack}
       - {eval_time: 3d, alertname: LightIsBack}
       - {eval_time: 3d30m, alertname: LightIsBack, exp_alerts: &back [{exp_labels: {circuit: EAST, headroom_outage: EAST, instance: near, headroom_up: near}}]}
+  - interval: 10m # With an empty label, the repair would pass for another alarm.
+    input_series: [{series: 'ifOperStatus{circuit="EAST"}', values: "2 1"}]
+    alert_rule_test:
+      - {eval_time: 0m, alertname: LossOfLight, exp_alerts: [{exp_labels: {circuit: EAST, headroom_outage: EAST, headroom_down: router}}]}
+      - {eval_time: 10m, alertname: LightIsBack, exp_alerts: [{exp_labels: {circuit: EAST, headroom_outage: EAST, headroom_up: router}}]}
   - interval: 10m # The port comes back under another number, and the far end never saw the cut.
     input_series:
       - {series: 'ifOperStatus{circuit="EAST",instance="near",ifIndex="7"}', values: "1 2 stale"}
