@@ -346,6 +346,7 @@ Chaos is the simulator with random faults, and the audit tests real processes. I
 - [Trying the fixes that testers made](trying-the-testers-fixes.md). A last reading of those fixes, and five bugs that stay open.
 - [Trying the limits](trying-the-limits.md). The operator's tools with millions of reservations, a hundred edges, narrow lines and slow disks.
 - [Trying a record under load](trying-a-record-under-load.md). A tester's four finds at hot edges, on small disks and in fibre cuts, and what held.
+- [Trying giving way and the export](trying-giving-way-and-the-export.md). Four bugs that fixes had brought in, and three argued cases that all showed.
 - [Trying the fixes of rival refoundings](trying-rival-refoundings.md). They held in a mixed fleet, and one older dead end stays open.
 - [What became of the 81 known issues](fate-of-the-known-issues.md). Which of them the rebuilt recovery ended.
 - [What became of the limits that the fifth release admitted](state-of-the-admitted-limits.md). An older review of the same kind. **Superseded** by [What became of the 81 known issues](fate-of-the-known-issues.md). Its list is out of date.

@@ -128,7 +128,9 @@ A story is listed once, under the subject of its title.
 - [A failed scrape ended an outage](a-failed-scrape-ended-an-outage.md)
 - [A slow edge booked a route that had no copy](a-slow-edge-booked-a-route-that-had-no-copy.md)
 - [A silent Prometheus ended an outage](a-silent-prometheus-ended-an-outage.md)
+- [A repair with no instance passed for a cut](a-repair-with-no-instance-passed-for-a-cut.md)
 - [The upgrade forgot what was stranded](the-upgrade-forgot-what-was-stranded.md)
+- [A fence from before the upgrade got no room](a-fence-from-before-the-upgrade-got-no-room.md)
 - [Paths that shared an uplink froze it many times](paths-that-shared-an-uplink-froze-it-many-times.md)
 - [Each grant paid for every former path](each-grant-paid-for-every-former-path.md)
 - [A grant just before a reroute had no room](a-grant-just-before-a-reroute-had-no-room.md)
@@ -162,6 +164,7 @@ A story is listed once, under the subject of its title.
 - [Calls gave way to a detour that was counted twice](calls-gave-way-to-a-detour-that-was-counted-twice.md)
 - [A forecast ignored class limits](a-forecast-ignored-class-limits.md)
 - [An order to give way outlived its plan](an-order-to-give-way-outlived-its-plan.md)
+- [An undone lowering ended sessions on another link](an-undone-lowering-ended-sessions-on-another-link.md)
 - [The two directions of a call moved apart](the-directions-of-a-call-moved-apart.md)
 - [An edge's clean restart made a session give way in vain](a-clean-restart-lost-the-choice-of-who-gives-way.md)
 - [An urgent move starved beside lesser sessions](an-urgent-move-starved-beside-lesser-sessions.md)
@@ -572,6 +575,7 @@ A story is listed once, under the subject of its title.
 ## Events and watchers
 
 - [A release was dated too early](a-release-was-dated-too-early.md)
+- [A guessed time was hours ahead](a-guessed-time-was-hours-ahead.md)
 - [A bad block in a volume failed every stop](a-bad-block-in-a-volume-failed-every-stop.md)
 - [A clean stop cut JSON watches](a-clean-stop-cut-json-watches.md)
 - [A compaction dropped events that no volume had](a-compaction-dropped-events-that-no-volume-had.md)

@@ -9,6 +9,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/rig"
 )
@@ -134,5 +135,48 @@ func TestTheTwoDirectionsOfACallMoveTogether(t *testing.T) {
 		if fit := int(3 * unit.Gbps / rate); whole != fit {
 			s.failf(check.WrongWay, "%d calls have moved whole, and %d fit", whole, fit)
 		}
+	})
+}
+
+// The detour has room for one call, and its two directions have different stewards. In the control both hear the same edge first.
+func TestKnownIssueTwoStewardsGiveTheDirectionsOfADetourToDifferentEdges(t *testing.T) {
+	const otherDown, otherUp unit.LinkID = 2, 3
+	twoWays := func() *topology.Topology {
+		net := ranked()
+		net.Links = []topology.Link{{ID: "down", Capacity: capacity}, {ID: "up", Capacity: capacity}, {ID: "other-down", Capacity: unit.Gbps}, {ID: "other-up", Capacity: unit.Gbps}}
+		for i := range net.Edges {
+			net.Edges[i].Paths = []topology.Path{{Name: "down", Links: []unit.LinkID{0}}, {Name: "up", Links: []unit.LinkID{1}}}
+		}
+		net.Edges[0].Paths = append(net.Edges[0].Paths, topology.Path{Name: "tv", Links: []unit.LinkID{otherDown}})
+		return net
+	}
+	knownBreach(t, twoWays, check.WrongWay, func(s *stage, crossed bool) {
+		edges, calls := s.Others(s.leaderOf(otherDown), s.leaderOf(otherUp))[:2], map[unit.NodeID][]call.Request{}
+		for _, edge := range edges {
+			for _, path := range []string{"down", "up"} {
+				calls[edge] = append(calls[edge], s.request(path, 800*unit.Mbps, time.Minute))
+				s.obtain(time.Second, "half a call", edge, calls[edge][len(calls[edge])-1])
+			}
+		}
+		late := map[unit.NodeID]unit.NodeID{s.leaderOf(otherDown): edges[0], s.leaderOf(otherUp): edges[0]}
+		if crossed {
+			late[s.leaderOf(otherUp)] = edges[1]
+		}
+		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			edge, has := late[to]
+			return has && from == edge && slices.ContainsFunc(wire.Parts(m), func(part wire.Message) bool { _, is := part.(*wire.Report); return is })
+		}
+		s.propose(s.edited(func(net *topology.Topology) {
+			for _, edge := range edges {
+				net.Edges[edge].Paths = []topology.Path{{Name: "down", Links: []unit.LinkID{otherDown}}, {Name: "up", Links: []unit.LinkID{otherUp}}}
+			}
+		}))
+		s.Run(300 * time.Millisecond)
+		s.Net.Blocked = nil
+		s.Run(3 * time.Second)
+		whole := func(edge unit.NodeID) bool {
+			return !slices.ContainsFunc(calls[edge], func(r call.Request) bool { return s.get(edge, r.ID).Reservation.Stranded })
+		}
+		s.promise(slices.ContainsFunc(edges, whole), check.WrongWay, "no call has moved whole")
 	})
 }
