@@ -151,7 +151,7 @@ func TestKnownIssueTwoStewardsGiveTheDirectionsOfADetourToDifferentEdges(t *test
 		return net
 	}
 	knownBreach(t, twoWays, check.WrongWay, func(s *stage, crossed bool) {
-		edges, calls := s.Others(s.leaderOf(otherDown), s.leaderOf(otherUp))[:2], map[unit.NodeID][]call.Request{}
+		edges, calls := s.Others(0, s.leaderOf(otherDown), s.leaderOf(otherUp))[:2], map[unit.NodeID][]call.Request{}
 		for _, edge := range edges {
 			for _, path := range []string{"down", "up"} {
 				calls[edge] = append(calls[edge], s.request(path, 800*unit.Mbps, time.Minute))
