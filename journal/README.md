@@ -347,6 +347,7 @@ Chaos is the simulator with random faults, and the audit tests real processes. I
 - [Trying the limits](trying-the-limits.md). The operator's tools with millions of reservations, a hundred edges, narrow lines and slow disks.
 - [Trying a record under load](trying-a-record-under-load.md). A tester's four finds at hot edges, on small disks and in fibre cuts, and what held.
 - [Trying giving way and the export](trying-giving-way-and-the-export.md). Four bugs that fixes had brought in, and three argued cases that all showed.
+- [Trying the hot edge](trying-the-hot-edge.md). No reused byte went astray under faults, but standing aside can halve a busy tenant's rate.
 - [Trying the fixes of rival refoundings](trying-rival-refoundings.md). They held in a mixed fleet, and one older dead end stays open.
 - [What became of the 81 known issues](fate-of-the-known-issues.md). Which of them the rebuilt recovery ended.
 - [What became of the limits that the fifth release admitted](state-of-the-admitted-limits.md). An older review of the same kind. **Superseded** by [What became of the 81 known issues](fate-of-the-known-issues.md). Its list is out of date.

@@ -57,7 +57,7 @@ The host disturbed the third run without it, and the second with it.
 | 300 streams | 4.1; 3.0; 3.8 | 2.4; 2.1; 1.7 | 12; 9.3; 12 | 13; 6.9; 6.2 | 37; 53; 50 | 34; 41; 54 |
 | 8,000 waits | 4.0; 4.4; 7.2 | 2.4; 2.7; 2.5 | 10; 14; 23 | 7.1; 7.2; 7.8 | 30; 28; 24 | 23; 19; 20 |
 
-Readers already stood aside, and I left their rows out. The median falls by a third or more beside most floods, and a flood of single calls gets up to 30% less through.
+Readers already stood aside, and I left their rows out. The median falls by a third or more beside most floods, and a flood of single calls gets up to 30% less through. It [loses about half](trying-the-hot-edge.md) beside a caller that never rests.
 Beside 5,000 connections the p99 is no better, and may be worse. With the log in memory, on the busy guest, the median inside the edge fell from 1.7 to 0.75 ms beside 4,000 calls, and from 1.9 to 0.6 beside batches.
 
 On a disk a call takes about a millisecond, so 500 a second may use up a budget of half. I tried four fifths, with one cluster on the disk and with [storage in slices](hot-edge-storage.md).
