@@ -81,7 +81,9 @@ func (p *pair) close() {
 }
 
 func (p *pair) round(ctx context.Context, f fault) error {
-	paired := func(e *v1.GetEdgeResponse) bool { return e.Pair.GetPaired() && e.Pair.Leader != e.Id }
+	paired := func(e *v1.GetEdgeResponse) bool {
+		return e.Pair.GetPaired() && e.Pair.Leader != "" && e.Pair.Leader != e.Id
+	}
 	follower, err := p.await(ctx, "", paired)
 	if err != nil {
 		return fmt.Errorf("the halves are not paired: %w", err)
