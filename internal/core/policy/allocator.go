@@ -172,8 +172,8 @@ func (a *Allocator) serve() (short unit.Kbps) {
 		}
 		advice := a.advise(s)
 		lack := max(advice.Keep-s.spare(), 0)
-		if s.spare() >= advice.Low && lack < min(advice.Keep/16, kbps(sliver*s.demand.mean)) {
-			lack = 0 // A band drifts as rates fade, and such a crumb is not worth a commit.
+		if !advice.Scarce && !l.brimming && s.spare() >= advice.Low && lack < min(advice.Keep/16, kbps(sliver*s.demand.mean)) {
+			lack = 0 // A band drifts as rates fade, and such a crumb is not worth a commit. Where slack is scarce, it may complete a request's.
 		}
 		switch {
 		case s.answer || s.ordered || a.starved(s, advice) && l.pool >= min(lack, kbps(s.demand.mean/2)):
