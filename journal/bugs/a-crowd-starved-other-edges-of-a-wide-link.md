@@ -19,6 +19,8 @@ Slack is also no longer guarded for a request that this link did not turn away, 
 **A wrong first try.** A retry counted as swamped by its own hold, so a large request never got both of its links at once. `TestCallersThatKeepRetryingAreAllServedInTurn` caught that, and a retry is now never swamped.
 A second model tester found that one huge hint for an uplink then spoilt the hints and retries of other callers, whose slack on it was in hand. A link now counts as swamped only for a request that lacks slack there.
 `TestAHugeHintForOneLinkSpoilsNoHintThatLacksSlackOnAnother` shows that.
+That left the default, since an untrusted edge's uplink is lean and lacks the slack too. So a hint or a hold that could not fit even by itself no longer counts as ahead of one that can.
+`TestAHintThatCannotFitSpoilsNoHintThatLacksSlackOnBothLinks` and `TestARequestThatCannotFitSwampsOnlyOthersThatCannot` show that.
 
 **What stays open.** A second model tester showed that a quiet edge beside busy ones is ready for only one request, so that the second of two that come together is rejected. The steward learns clumps from all of a link's edges together.
 

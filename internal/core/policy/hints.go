@@ -106,10 +106,12 @@ func (h *Hint) End() {
 	}
 }
 
-// sum is the rate of all that are likely. The receiver may be nil.
-func (h *hints) sum() (rate unit.Kbps) {
+// sumUpTo is the rate of those that are likely, in the classes whose mean is no more than a size. The receiver may be nil.
+func (h *hints) sumUpTo(size unit.Kbps) (rate unit.Kbps) {
 	for c := unlikely + 1; h != nil && c < hintClasses; c++ {
-		rate += h.byClass[c].Rate
+		if class := h.byClass[c]; class.Count > 0 && class.Rate/unit.Kbps(class.Count) <= size {
+			rate += class.Rate
+		}
 	}
 	return rate
 }

@@ -80,6 +80,16 @@ func (h *holds) need() unit.Kbps {
 	return max(promised, h.least())
 }
 
+// sumUpTo sums the holds that are no larger than a size.
+func (h *holds) sumUpTo(size unit.Kbps) (sum unit.Kbps) {
+	for _, x := range h.list {
+		if x.room() <= size {
+			sum += x.room()
+		}
+	}
+	return sum
+}
+
 func (h *holds) least() unit.Kbps {
 	least := h.total
 	for _, x := range h.list {

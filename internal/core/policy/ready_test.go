@@ -58,3 +58,13 @@ func TestASoleSharerIsReadyForTheSecondOfTwoLongFeeds(t *testing.T) {
 		t.Errorf("%d false rejects", e.wrongly)
 	}
 }
+
+func TestARequestThatCannotFitSwampsOnlyOthersThatCannot(t *testing.T) {
+	var e Estimator
+	now := unit.Mono(time.Second)
+	e.Advised(now, Advice{TooLarge: unit.Gbps}, tick)
+	e.Rejected(now, Request{ID: 1, Rate: 2 * unit.Gbps}, NoRoom, NoRoom, tick)
+	if e.Swamped(now, Request{ID: 2, Rate: unit.Gbps / 2}) || !e.Swamped(now, Request{ID: 3, Rate: 3 * unit.Gbps}) {
+		t.Errorf("with the holds %+v", e.holds.list)
+	}
+}
