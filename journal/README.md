@@ -344,6 +344,7 @@ Chaos is the simulator with random faults, and the audit tests real processes. I
 - [Trying the fixes of events, clocks and bad blocks](trying-events-clocks-and-bad-blocks.md). A tester found seven more cases of the same kinds.
 - [Trying the last fixes](trying-the-last-fixes.md). Damaged machines that evict their successors, and the record of callers' requests on the last builds.
 - [Trying the fixes that testers made](trying-the-testers-fixes.md). A last reading of those fixes, and five bugs that stay open.
+- [Trying the shares](trying-the-shares.md). Three regressions of the new sharing, four cases that it had missed, and a second reading of its search.
 - [Trying the limits](trying-the-limits.md). The operator's tools with millions of reservations, a hundred edges, narrow lines and slow disks.
 - [Trying a record under load](trying-a-record-under-load.md). A tester's four finds at hot edges, on small disks and in fibre cuts, and what held.
 - [Trying giving way and the export](trying-giving-way-and-the-export.md). Four bugs that fixes had brought in, and three argued cases that all showed.

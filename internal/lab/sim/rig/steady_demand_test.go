@@ -161,12 +161,13 @@ func TestHintsForAFullPathStarveNoOtherEdge(t *testing.T) {
 	})
 }
 
+// Each film lasts until just before the next, by when its rise in long use has been forgotten.
 func TestWithAShortTTLAnUplinkLearnsALargeFilmThatComesSeldom(t *testing.T) {
 	scriptOn(t, ownUplink, 1, func(s *stage) {
 		s.changeAnyway(func(net *topology.Topology) { net.ShortTTL = time.Minute })
 		v := &regulars{stage: s, began: s.Now() + 5*time.Minute}
 		for range 12 {
-			v.watch(holder, filmRate, time.Hour, time.Second)
+			v.watch(holder, filmRate, time.Hour, 39*time.Second)
 			s.Run(40 * time.Second)
 		}
 		s.promise(v.rejected == 0, refused, fmt.Sprint(v.rejected, " films are rejected"))
