@@ -40,7 +40,7 @@ func (v *viewer) claim(ctx context.Context, above uint64) (*v1.Result, error) {
 		result = answer.Results[1]
 	}
 	if admitted := result.GetAdmitted(); admitted != nil {
-		v.clock.set(sent, admitted.ExpiresAt.AsTime().Add(-result.ExpiresIn.AsDuration()))
+		v.granted(admitted, result.ExpiresIn.AsDuration(), sent)
 	} else if result.Standing != nil {
 		v.found(result.Standing, result.ExpiresIn, sent)
 	}

@@ -5,8 +5,10 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
@@ -24,7 +26,7 @@ func TestAClaimThatTheEdgeCouldNotDecideIsMadeAgain(t *testing.T) {
 			var claims atomic.Int32
 			edge := http.NewServeMux()
 			edge.Handle(batch, connect.NewUnaryHandler(batch, func(_ context.Context, r *connect.Request[v1.BatchRequest]) (*connect.Response[v1.BatchResponse], error) {
-				result := &v1.Result{Result: &v1.Result_Admitted{Admitted: new(v1.Reservation)}}
+				result := admittedFor(time.Minute)
 				switch claim := r.Msg.Operations[0].GetEnsure(); {
 				case claim == nil:
 					result = failed(reason.NotLive)
@@ -35,16 +37,42 @@ func TestAClaimThatTheEdgeCouldNotDecideIsMadeAgain(t *testing.T) {
 				}
 				return connect.NewResponse(&v1.BatchResponse{Results: []*v1.Result{result, result}}), nil
 			}))
-			f := start(t, 0, startEdge(t, edge).URL)
-			r := must(http.NewRequestWithContext(t.Context(), http.MethodGet, f.url+"/gate?id=a&path=p&ttl=30s&kbps=8000", nil))
-			r.Header.Set(api.SubscriberHeader, subscriberOf(0))
-			answer, err := f.clients[false].Do(r)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if _ = answer.Body.Close(); answer.StatusCode != http.StatusNoContent {
+			if answer := askGate(t, edge); answer.StatusCode != http.StatusNoContent {
 				t.Errorf("the viewer gets %s with %v", answer.Status, answer.Header)
 			}
 		})
 	}
+}
+
+// The edge's answers take longer than the reservations that they show, as on a disk that stalls.
+func TestAViewerDoesNotPassOnAnAdmitThatHasExpired(t *testing.T) {
+	const batch, left = v1.AdmissionService_Batch_FullMethodName, time.Millisecond
+	for late, want := range map[int32]int{1: http.StatusNoContent, 100: http.StatusForbidden} {
+		var claims atomic.Int32
+		edge := http.NewServeMux()
+		edge.Handle(batch, connect.NewUnaryHandler(batch, func(context.Context, *connect.Request[v1.BatchRequest]) (*connect.Response[v1.BatchResponse], error) {
+			result := admittedFor(time.Minute)
+			if claims.Add(1) <= late {
+				result = admittedFor(left)
+				time.Sleep(2 * left)
+			}
+			return connect.NewResponse(&v1.BatchResponse{Results: []*v1.Result{result, result}}), nil
+		}))
+		if answer := askGate(t, edge); answer.StatusCode != want || claims.Load() < 2 {
+			t.Errorf("after %d claims, of which up to %d were late, the viewer gets %s", claims.Load(), late, answer.Status)
+		}
+	}
+}
+
+func admittedFor(left time.Duration) *v1.Result {
+	return &v1.Result{Result: &v1.Result_Admitted{Admitted: new(v1.Reservation)}, ExpiresIn: durationpb.New(left)}
+}
+
+func askGate(t *testing.T, edge http.Handler) *http.Response {
+	f := start(t, 0, startEdge(t, edge).URL)
+	r := must(http.NewRequestWithContext(t.Context(), http.MethodGet, f.url+"/gate?id=a&path=p&ttl=30s&kbps=8000", nil))
+	r.Header.Set(api.SubscriberHeader, subscriberOf(0))
+	answer := must(f.clients[false].Do(r))
+	_ = answer.Body.Close()
+	return answer
 }

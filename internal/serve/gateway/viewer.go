@@ -35,6 +35,7 @@ var (
 	errNoIDLeft = reason.IDEnded.New("the id has ended too often in the last minute")
 	errNotOwn   = reason.ViewerDiffers.New("the id is live for another owner")
 	errRaced    = reason.Conflict.New("another request has admitted the id meanwhile")
+	errLapsed   = reason.Unavailable.New("the edge's answers take longer than the ttl")
 )
 
 type rejectedError struct{ *v1.Rejection }
@@ -107,7 +108,11 @@ func (v *viewer) keep(ctx context.Context) error {
 	for races, waited := 0, false; ; {
 		err := v.try(ctx)
 		rejected, _ := errors.AsType[rejectedError](err)
-		switch {
+		switch left := v.heldUntil.Sub(stopwatch.Now()); {
+		case err == nil && left < v.ttl/4 && races < mostRaces: // The answer was slow, and a ttl counts from the decision.
+			races++
+		case err == nil && left <= 0:
+			return errLapsed
 		case rejected.GetReason() == v1.Reason_REASON_QUOTA_ON_ITS_WAY && time.Until(v.waitsUntil) > pause:
 			time.Sleep(pause) // Another request for the id has ended this one's wait.
 		case rejected.GetReason() == v1.Reason_REASON_LINK_DOWN && time.Until(v.waitsUntil) > 0:
@@ -178,6 +183,8 @@ func (v *viewer) findAmong(ctx context.Context, from, to int) (*v1.Reservation, 
 		default:
 			if result.ExpiresIn != nil {
 				v.found(live, result.ExpiresIn, sent)
+			} else {
+				v.heldUntil = stopwatch.Now().Add(v.clock.until(live.GetExpiresAt().AsTime()))
 			}
 			return live, client.ResultError(result)
 		}
@@ -192,6 +199,12 @@ func (v *viewer) isElsewhere(live *v1.Reservation) bool {
 // found takes the times in an answer that shows the viewer's reservation.
 func (v *viewer) found(live *v1.Reservation, left *durationpb.Duration, sent time.Time) {
 	v.foundAt, v.heldUntil = live.GetExpiresAt().AsTime().Add(-left.AsDuration()), sent.Add(left.AsDuration())
+}
+
+// granted takes the times in an answer that admits or extends it.
+func (v *viewer) granted(live *v1.Reservation, left time.Duration, sent time.Time) {
+	v.clock.set(sent, live.ExpiresAt.AsTime().Add(-left))
+	v.heldUntil = sent.Add(left)
 }
 
 func (v *viewer) admit(ctx context.Context) error {
@@ -216,7 +229,7 @@ func (v *viewer) admit(ctx context.Context) error {
 		case answer.GetAdmitted() == nil:
 			return rejectedError{answer.GetRejected()}
 		default:
-			v.clock.set(sent, answer.GetAdmitted().ExpiresAt.AsTime().Add(-answer.ExpiresIn.AsDuration()))
+			v.granted(answer.GetAdmitted(), answer.ExpiresIn.AsDuration(), sent)
 			return nil
 		}
 	}
@@ -309,7 +322,7 @@ func (v *viewer) extend(ctx context.Context, live *v1.Reservation) (*v1.Reservat
 	sent, answer := stopwatch.Now(), new(v1.ExtendResponse)
 	err := v.edge.Invoke(ctx, v1.AdmissionService_Extend_FullMethodName, request, answer)
 	if extended := answer.GetAdmitted(); extended != nil {
-		v.clock.set(sent, extended.ExpiresAt.AsTime().Add(-v.ttl))
+		v.granted(extended, v.ttl, sent)
 	} else if err == nil && v.isDue(live) && v.heldUntil.Sub(stopwatch.Now()) <= v.ttl/2 {
 		err = rejectedError{answer.GetRejected()}
 	}
