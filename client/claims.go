@@ -144,7 +144,8 @@ func (l *Line) watch(h *half) {
 		}
 		answer, err := ask(ctx)
 		if api.IsWrongEdge(err) && l.knowsItsEdge() { // The subscriber may have moved, and its reservations have not.
-			answer, err = ask(context.WithValue(ctx, noSubscriber{}, true))
+			named, _ := l.withEdge(context.WithValue(ctx, noSubscriber{}, true))
+			answer, err = ask(named)
 		}
 		cancel()
 		if viaGateway := header.Get(api.EdgeHeader) != nil; viaGateway {

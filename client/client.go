@@ -138,7 +138,7 @@ func NewLine(address string, o Options) (*Line, error) {
 	}
 	l, err := newLine(func(n *Node) (*grpc.ClientConn, error) { return prepare(n.URL, o.forHalf(n)) }, true, halves)
 	if err == nil {
-		l.unnamed = o.Edge == "" && !o.Subscriber.IsValid()
+		l.unnamed, l.vague = o.Edge == "", o.Edge == "" && !o.Subscriber.IsValid()
 	}
 	return l, err
 }

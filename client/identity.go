@@ -45,13 +45,20 @@ func (l *Line) knowsItsEdge() bool {
 }
 
 // naming has a call name the line's edge if it goes to a given address that has yet to say who is there, as after a time without calls.
+// So does one that leaves its subscriber out, which any edge would take.
 func (l *Line) naming(ctx context.Context, lead *Lead) (_ context.Context, named bool) {
-	if lead.Confirmed() || !l.unnamed || !l.paired.Load() || lead.half.node.ID != "" {
+	unsure := l.vague && !lead.Confirmed() && l.paired.Load() && lead.half.node.ID == ""
+	if !unsure && (l.vague || ctx.Value(noSubscriber{}) == nil) {
 		return ctx, false
 	}
+	return l.withEdge(ctx)
+}
+
+// withEdge names the line's edge, if it knows that and nothing else names one.
+func (l *Line) withEdge(ctx context.Context) (_ context.Context, named bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if own, _ := metadata.FromOutgoingContext(ctx); len(l.edge) != 1 || len(own.Get(api.EdgeHeader)) > 0 {
+	if own, _ := metadata.FromOutgoingContext(ctx); !l.unnamed || len(l.edge) != 1 || len(own.Get(api.EdgeHeader)) > 0 {
 		return ctx, false
 	}
 	return metadata.AppendToOutgoingContext(ctx, api.EdgeHeader, l.edge[0]), true

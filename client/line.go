@@ -34,7 +34,8 @@ var errLineClosed = status.Error(codes.Canceled, "the client has been closed")
 type Line struct {
 	connect func(*Node) (*grpc.ClientConn, error)
 	learns  bool // No directory lists the halves, so the edge's own word does.
-	unnamed bool // The caller's options name neither an edge nor a subscriber.
+	unnamed bool // The caller's options name no edge,
+	vague   bool // nor a subscriber.
 	lead    atomic.Pointer[Lead]
 	paired  atomic.Bool
 	use     use
@@ -98,7 +99,7 @@ func (l *Line) another() (*Line, error) {
 	}
 	next, err := newLine(l.connect, l.learns, l.nodes())
 	if err == nil {
-		next.unnamed, next.edge, next.settled = l.unnamed, l.edge, l.settled
+		next.unnamed, next.vague, next.edge, next.settled = l.unnamed, l.vague, l.edge, l.settled
 	}
 	return next, err
 }
@@ -270,6 +271,7 @@ func (l *Line) Invoke(ctx context.Context, method string, request, reply any, op
 
 func (l *Line) invoke(ctx context.Context, method string, request, reply any, options []grpc.CallOption) (err error) {
 	l.Pursue(ctx, func(lead *Lead) bool {
+		ctx, named := l.naming(ctx, lead)
 		if !l.paired.Load() {
 			err = lead.half.conn.Invoke(ctx, method, request, reply, options...)
 			l.noteOutcome(err)
@@ -277,7 +279,6 @@ func (l *Line) invoke(ctx context.Context, method string, request, reply any, op
 		}
 		ctx, done := lead.bind(ctx)
 		defer done()
-		ctx, named := l.naming(ctx, lead)
 		var reached peer.Peer
 		err = explainEnd(ctx, lead.half.conn.Invoke(ctx, method, request, reply, append(slices.Clip(options), grpc.Peer(&reached))...))
 		return api.IsNotLeader(err) || named && api.IsWrongEdge(err) || status.Code(err) == codes.Unavailable && reached.Addr == nil

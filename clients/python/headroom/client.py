@@ -190,7 +190,7 @@ class Client:
         # One of two addresses may pass to another edge. So unless the caller names the edge, the first leader to answer does.
         self._edge = "" if edge or subscriber or len(self._addresses) == 1 else None
         # If the caller names either, this is the edge that has answered first. Its name tells a moved address from a moved subscriber.
-        self._home = None if (edge or subscriber) and len(self._addresses) > 1 else ""
+        self._home = None if subscriber or (edge and len(self._addresses) > 1) else ""
 
     @classmethod
     def from_credential(cls, addresses: str | Sequence[str], file: str | os.PathLike[str], **options: Any) -> Self:
@@ -219,16 +219,21 @@ class Client:
 
     def _send(self, method: str, request: Mapping[str, object], headers: Mapping[str, str], timeout: float | None) -> tuple[Json, str]:
         path, body = f"/headroom.v1.AdmissionService/{method}", json.dumps(request).encode()
-        at, untried = self._leader, len(self._addresses)
+        at, untried, refusal = self._leader, len(self._addresses), None
         while True:
             try:
                 return self._post(self._addresses[at], path, body, headers, timeout or self._timeout)
             except CallError as error:
-                if error.transient:
-                    self._leader = at = (at + 1) % len(self._addresses)
-                untried -= 1
-                if not untried or not (isinstance(error, _UnsentError) or error.reason == "NOT_LEADER"):
+                if error.reason == "WRONG_EDGE" and self._home is None:  # No edge has answered yet, so the address may have passed.
+                    refusal = error
+                elif not error.transient:
                     raise
+                self._leader = at = (at + 1) % len(self._addresses)
+                untried -= 1
+                if not (error is refusal or isinstance(error, _UnsentError) or error.reason == "NOT_LEADER"):
+                    raise
+                if not untried:
+                    raise refusal or error  # noqa: B904
 
     def _post(self, address: _Address, path: str, body: bytes, headers: Mapping[str, str], timeout: float) -> tuple[Json, str]:
         if self._edge is None:

@@ -170,7 +170,7 @@ export class Client {
     if (options.subscriber) this.#headers[SUBSCRIBER] = options.subscriber;
     this.#timeoutMs = options.timeoutMs ?? 12_000;
     if (options.edge || options.subscriber || this.#addresses.length === 1) this.#edge = "";
-    if (this.#edge === undefined || this.#addresses.length === 1) this.#home = "";
+    if (!options.subscriber && (!options.edge || this.#addresses.length === 1)) this.#home = "";
   }
 
   /** Takes the token and the CA from a file such as the cluster's client.json, and again whenever that changes. */
@@ -207,13 +207,17 @@ export class Client {
   async #send<Answer>(method: string, request: object, headers: Record<string, string>, timeoutMs: number): Promise<Reply<Answer>> {
     const path = `/headroom.v1.AdmissionService/${method}`;
     const body = JSON.stringify(request);
+    let refusal: CallError | undefined;
     for (let at = this.#leader, untried = this.#addresses.length; ; ) {
       try {
         return (await this.#post(this.#addresses[at] as Address, path, body, headers, timeoutMs)) as Reply<Answer>;
       } catch (error) {
-        if (!(error instanceof CallError) || !error.transient) throw error;
+        if (!(error instanceof CallError)) throw error;
+        if (error.reason === "WRONG_EDGE" && this.#home === undefined) refusal = error; // No edge has answered yet, so the address may have passed.
+        else if (!error.transient) throw error;
         this.#leader = at = (at + 1) % this.#addresses.length;
-        if (--untried === 0 || !(error instanceof UnsentError || error.reason === "NOT_LEADER")) throw error;
+        if (!(error === refusal || error instanceof UnsentError || error.reason === "NOT_LEADER")) throw error;
+        if (--untried === 0) throw refusal ?? error;
       }
     }
   }

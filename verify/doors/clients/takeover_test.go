@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	v1 "headroom/api/headroomv1"
 	"headroom/internal/lab/workload"
+	"headroom/verify/doors/rig"
 )
 
 func TestASessionFollowsATakeover(t *testing.T) {
@@ -55,5 +57,37 @@ func TestAClientThatNamesItsSubscriberReturnsFromAnAddressThatIsAnotherEdgesNow(
 		s.Do(workload.Restart, "north")
 		b.expectNothing(2 * ttl)
 		s.holds("news@8000")
+	})
+}
+
+// The judge sees it if the box goes on playing.
+func TestASessionRenewsNothingAtAnotherEdgeThatHasItsOnlyAddress(t *testing.T) {
+	inEachScene(t, network, func(s *scene) {
+		w := s.layWire()
+		s.settings.Subscriber = "10.1.0.7"
+		b := s.watching()
+		b.expectNothing(time.Second)
+		w.lead(s.API("south"))
+		time.Sleep(ttl + ttl/4)
+		if held, err := s.Client("south").Get(s.t.Context(), "box"); err == nil {
+			s.t.Errorf("the other edge has booked %v", held)
+		}
+	})
+}
+
+func TestAClientThatStartsWhileItsEdgeIsAwayLeavesAnotherEdgesAddress(t *testing.T) {
+	inEachScene(t, network, func(s *scene) {
+		s.settings.Addresses, s.settings.Subscriber = append(s.settings.Addresses, s.API("south")), "10.1.0.7"
+		s.Do(workload.Kill, "north")
+		b := s.box()
+		b.tune("news", 8000)
+		b.expect("trying", "stopped WRONG_EDGE|"+silence)
+		s.Do(workload.Restart, "north")
+		rig.Eventually(s.t, func() error {
+			_, err := s.north.Admission.List(s.t.Context(), new(v1.ListRequest))
+			return err
+		})
+		b.tune("sport", 8000)
+		b.expect("trying", "sport@8000")
 	})
 }
