@@ -125,6 +125,7 @@ func (s *Shelf) OnlyCopy() (owner unit.NodeID, found bool) {
 }
 
 // onlyHere reports whether one of the edge's volumes has events that neither its log nor a backup's volume is known to have.
+// Two that stop together must not each rely on the other.
 func (s *Shelf) onlyHere(v wire.Volume) bool {
-	return !slices.ContainsFunc(s.rows[0].peers, func(p *peer) bool { return !p.has.lack(v, s.parting.logged) })
+	return !slices.ContainsFunc(s.rows[0].peers, func(p *peer) bool { return !p.stopping && !p.has.lack(v, s.parting.logged) })
 }

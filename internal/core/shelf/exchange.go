@@ -25,6 +25,7 @@ type peer struct {
 
 	heard      bool // It has said what it has.
 	told       bool // It has been sent a catalogue since either node started.
+	stopping   bool // It may let its folder go on this node's word.
 	inquiredAt unit.Mono
 	inquireAt  unit.Mono
 	offers     []wire.Volume     // These are still to be fetched from it. The oldest comes first.
@@ -130,7 +131,7 @@ func (s *Shelf) Retry(node unit.NodeID) {
 	for _, r := range s.rows {
 		if p := r.peer(node); p != nil {
 			p.inquireAt, p.told, p.current, p.offered, p.pages, p.has = 0, false, false, false, nil, nil
-			p.overflow.listed, p.overflow.needed, p.overflow.short = false, false, false
+			p.overflow.listed, p.overflow.needed, p.overflow.short, p.stopping = false, false, false, false
 			p.resume()
 		}
 	}
@@ -185,7 +186,7 @@ func (s *Shelf) inventoryAt(r *row, p *peer) unit.Mono {
 }
 
 func (s *Shelf) sendInventory(r *row, p *peer) {
-	m := &wire.Inventory{Owner: r.owner, Digest: r.digest, Before: p.nextPage(), Doubts: s.doubts(r)}
+	m := &wire.Inventory{Owner: r.owner, Digest: r.digest, Before: p.nextPage(), Doubts: s.parting.begun}
 	s.c.Env.Send(p.node, m)
 	if p.unanswered {
 		p.current, p.offered = false, false
@@ -230,6 +231,7 @@ func (s *Shelf) hearAsk(p *peer, m *wire.AskPiece) {
 
 func (s *Shelf) hearInventory(r *row, p *peer, m *wire.Inventory) {
 	p.resume()
+	p.stopping = m.Doubts
 	answer := s.catalogue(r, p, nil)
 	if m.Digest != r.digest || len(r.saving) > 0 || m.Before != nil {
 		answer = s.page(r, p, m.Before)

@@ -88,3 +88,24 @@ func TestAFormerBackupIsNeededWhileItAloneHasRecentEvents(t *testing.T) {
 	s.file(place{label{Volume: wire.Volume{First: 65, Next: 66, Rest: 66, At: unit.Time(65).Add(call.KeptEventsFor)}}, 65})
 	expect("once the events are old", false)
 }
+
+func TestTwoNodesThatStopTogetherDoNotRelyOnEachOther(t *testing.T) {
+	for _, stopping := range [][]unit.NodeID{{edge}, {backup}, {backup, edge}} {
+		n := newTrio(0)
+		n.give(edge, 1, 9)
+		n.give(backup, 1, 9)
+		n.shelves[edge].SetLogged(9)
+		n.run(time.Second)
+		for _, node := range stopping {
+			n.shelves[node].Leave()
+			n.run(time.Second)
+		}
+		kept := slices.ContainsFunc(stopping, func(node unit.NodeID) bool {
+			_, found := n.shelves[node].OnlyCopy()
+			return found
+		})
+		if kept != (len(stopping) == 2) {
+			t.Errorf("after a stop of %v, a folder is kept: %t", stopping, kept)
+		}
+	}
+}

@@ -72,7 +72,7 @@ type Inventory struct {
 	Digest uint64      `pb:"2"`
 
 	Before *Volume `pb:"3" since:"7"` // It asks for the page of the volumes that are older than this.
-	Doubts bool    `pb:"4" since:"7"` // The sender is stopping with a volume that it cannot read, which may be the receiver's.
+	Doubts bool    `pb:"4" since:"7"` // The sender is stopping, so its volumes may go. It may have one of the receiver's that it cannot read.
 }
 
 // Catalogue lists volumes that the sender has, and that the receiver may lack. The oldest comes first.
