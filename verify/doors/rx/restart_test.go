@@ -65,8 +65,13 @@ func TestADialogThatDoesNotExistKeepsNoCallBookedAfterTheProxyRestarts(t *testin
 const remembersUpdate = `<recv request="UPDATE"><action><ereg regexp="Via:.*Via:[[:print:]]*" search_in="msg" assign_to="vias"/>` +
 	`<ereg regexp=".*" search_in="hdr" header="To:" assign_to="to"/><ereg regexp=".*" search_in="hdr" header="CSeq:" assign_to="cseq"/></action></recv>`
 
+// repliesLate answers the request that remembersUpdate has heard.
+func repliesLate(status string) string {
+	return strings.NewReplacer("[last_Via:]", "[$vias]", "[last_To:]", "To:[$to]", "[last_CSeq:]", "CSeq:[$cseq]").Replace(replies(status, "", noBody))
+}
+
 func TestAStrayRequestThatFailsLateKeepsNoCallBookedAfterTheProxyRestarts(t *testing.T) {
-	fails := strings.NewReplacer("[last_Via:]", "[$vias]", "[last_To:]", "To:[$to]", "[last_CSeq:]", "CSeq:[$cseq]").Replace(replies("481 No Such Call", "", noBody))
+	fails := repliesLate("481 No Such Call")
 	stray, refresh, bye := func(n int) string { return bySecondFork(later("UPDATE", n, noBody)) }, func(n int) string { return later("UPDATE", n, noBody) + hearsOK }, later("BYE", 4, noBody)+hearsOK
 	refreshed, failed := hears("UPDATE")+replies("200 OK", "", noBody), `<recv response="481"/>`
 	for name, sides := range map[string][2]string{
@@ -82,6 +87,22 @@ func TestAStrayRequestThatFailsLateKeepsNoCallBookedAfterTheProxyRestarts(t *tes
 			n.holds("")
 		})
 	}
+}
+
+// The first refresh is refused only after the second has succeeded, and while the stray request is under way.
+func TestAStrayRequestEndsNoCallThatHasBeenRefreshedAfterTheProxyRestarts(t *testing.T) {
+	const gap = `<pause milliseconds="30"/>`
+	ofFirst := strings.NewReplacer(`"vias"`, `"vias1"`, `"to"`, `"to1"`, `"cseq"`, `"cseq1"`, "$vias", "$vias1", "$to", "$to1", "$cseq", "$cseq1").Replace
+	n, _, p := startProxy(t)
+	p.call(dials(home)+isConnected+pause+later("UPDATE", 2, noBody)+gap+bySecondFork(later("UPDATE", 3, noBody))+gap+later("UPDATE", 4, noBody)+
+		`<recv response="200" optional="true"/><recv response="491" optional="true"/><recv response="481"/>`,
+		picksUp(500)+ofFirst(remembersUpdate)+remembersUpdate+hears("UPDATE")+replies("200 OK", "", noBody)+
+			gap+ofFirst(repliesLate("491 Request Pending"))+gap+repliesLate("481 No Such Call"))
+	p.restartInCall()
+	p.goOn()
+	p.finish()
+	time.Sleep(time.Second)
+	n.holds("down=564 up=564")
 }
 
 // The call needs 300 kbps of audio beside its 500 of video.
