@@ -37,8 +37,8 @@ func TestAClaimThatTheEdgeCouldNotDecideIsMadeAgain(t *testing.T) {
 				}
 				return connect.NewResponse(&v1.BatchResponse{Results: []*v1.Result{result, result}}), nil
 			}))
-			if answer := askGate(t, edge); answer.StatusCode != http.StatusNoContent {
-				t.Errorf("the viewer gets %s with %v", answer.Status, answer.Header)
+			if code := askGate(t, edge); code != http.StatusNoContent {
+				t.Errorf("the viewer gets %d", code)
 			}
 		})
 	}
@@ -58,8 +58,8 @@ func TestAViewerDoesNotPassOnAnAdmitThatHasExpired(t *testing.T) {
 			}
 			return connect.NewResponse(&v1.BatchResponse{Results: []*v1.Result{result, result}}), nil
 		}))
-		if answer := askGate(t, edge); answer.StatusCode != want || claims.Load() < 2 {
-			t.Errorf("after %d claims, of which up to %d were late, the viewer gets %s", claims.Load(), late, answer.Status)
+		if code := askGate(t, edge); code != want || claims.Load() < 2 {
+			t.Errorf("after %d claims, of which up to %d were late, the viewer gets %d", claims.Load(), late, code)
 		}
 	}
 }
@@ -68,11 +68,11 @@ func admittedFor(left time.Duration) *v1.Result {
 	return &v1.Result{Result: &v1.Result_Admitted{Admitted: new(v1.Reservation)}, ExpiresIn: durationpb.New(left)}
 }
 
-func askGate(t *testing.T, edge http.Handler) *http.Response {
+func askGate(t *testing.T, edge http.Handler) (status int) {
 	f := start(t, 0, startEdge(t, edge).URL)
 	r := must(http.NewRequestWithContext(t.Context(), http.MethodGet, f.url+"/gate?id=a&path=p&ttl=30s&kbps=8000", nil))
 	r.Header.Set(api.SubscriberHeader, subscriberOf(0))
 	answer := must(f.clients[false].Do(r))
 	_ = answer.Body.Close()
-	return answer
+	return answer.StatusCode
 }
