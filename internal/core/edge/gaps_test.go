@@ -138,6 +138,32 @@ func TestOneTenantsFloodPushesOutNoOtherTenantsEvents(t *testing.T) {
 	c.expectOutcome(call.Request{Op: call.ListEvents, Tenant: "loud", After: call.EventCursor{Stream: begin.Stream, Next: 30_000}}, call.OutOfRange)
 }
 
+func TestAFloodIsRememberedThroughRestarts(t *testing.T) {
+	t.Parallel()
+	net := network{edges: 3}.parse(t)
+	net.CopySize, net.Tenants = 2<<20, []plan.Tenant{{ID: "loud"}, {ID: "quiet"}}
+	c := foundCluster(t, net, littleMemory, 1)
+	flood := func(tenant unit.Tenant, count int) {
+		c.floodEvents(count, 100, func(r *call.Request) { r.Tenant, r.Owner = tenant, strings.Repeat("o", call.MaxOwnerBytes) })
+		c.Run(call.DeadTime)
+	}
+	flood("loud", 3000)
+	begin := c.present()
+	flood("quiet", 100)
+	for range 16 {
+		flood("loud", 3000)
+		if err := c.stop(0); err != nil {
+			t.Fatal(err)
+		}
+		c.start(0)
+		c.ready(0)
+		c.present()
+	}
+	if got, gaps := c.readPastGaps(call.Request{Tenant: "quiet", After: begin}); len(got) != 200 {
+		t.Errorf("the quiet tenant gets %d events, and is told %v", len(got), gaps)
+	}
+}
+
 func TestAWaitingReaderIsNotAnsweredForAnotherTenantsEvents(t *testing.T) {
 	net := network{edges: 1}.parse(t)
 	net.Tenants = []plan.Tenant{{ID: "b"}}

@@ -259,7 +259,14 @@ func (a *Archive) step(now unit.Mono) {
 // aim readies the drafts for the events that wait.
 func (a *Archive) aim(now unit.Mono) {
 	h := a.history
-	flooders := a.floods.judge(now, a.shelf.Room(), 2*min(volumeBytes, h.Room/4)) // It looks only once for each volume.
+	room := a.shelf.Room()
+	burst := max(room/burstPart, 2*min(volumeBytes, h.Room/4)) // It looks only once for each volume.
+	if own := a.shelf.Own(); a.floods.judgedAt == 0 && len(own) > 0 {
+		newest := own[len(own)-1]
+		next, _, _, _ := h.at(a.whole.Next)
+		a.floods.recall(newest.Flooders, now.Add(-max(next.at.Sub(newest.At), 0)), burst)
+	}
+	flooders := a.floods.judge(now, room, burst)
 	if h.entrusting {
 		flooders = ""
 	}

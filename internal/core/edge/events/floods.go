@@ -29,9 +29,16 @@ func (f *floods) count(tenant []byte, bytes int) {
 	*backlog += bytes
 }
 
+// recall takes the tenants that an earlier run found flooding at some time. Otherwise each start would give them a new burst.
+func (f *floods) recall(flooders wire.TenantList, at unit.Mono, burst int) {
+	f.judgedAt = at
+	for tenant := range flooders.All() {
+		f.backlog[unit.Tenant(tenant)] = new(2 * burst)
+	}
+}
+
 // judge lists the tenants that are flooding, as far as a volume's label has room for them.
-func (f *floods) judge(now unit.Mono, room, leastBurst int) (flooders wire.TenantList) {
-	burst := max(room/burstPart, leastBurst)
+func (f *floods) judge(now unit.Mono, room, burst int) (flooders wire.TenantList) {
 	paced := int(float64(room) * float64(min(now.Sub(f.judgedAt), call.KeptEventsFor)) / float64(call.KeptEventsFor))
 	f.judgedAt = now
 	for _, tenant := range slices.Sorted(maps.Keys(f.backlog)) {
