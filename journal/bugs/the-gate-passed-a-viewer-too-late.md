@@ -2,7 +2,7 @@
 
 **Found by** a model tester, from [another's lead](../trying-the-doors-at-their-limits.md#leads): `gate-passes-a-viewer-whose-booking-has-expired`. 0.9.0 has it too.
 
-**How it showed.** With a ttl of 1 s, the edge's disk stalled for 1.6 s. The gate then said 204, and the edge had nothing booked. New viewers and renewals did that, four times in four. The gate waits 5 s at most, so a longer ttl only lost some of the half that a piece may take.
+**How it showed.** With a ttl of 1 s, the edge's disk stalled for 1.6 s. The gate then said 204, and the edge had nothing booked. New viewers and renewals did that, four times in four. A longer stall with a ttl of 3 s gave 403, since the edge gives up on its disk after 2 s.
 
 **Cause.** A ttl counts from the edge's decision, which comes before the sync. The gate took any admit for a booking, however long it had been on its way.
 

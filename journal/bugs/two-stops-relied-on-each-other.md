@@ -4,7 +4,7 @@
 
 **How it showed.** A pair's backups had no room for its older events. The standby was stopped 10 ms before the leader, and both exited with 0. With new disks, 75,000 events were gone. Stops at the same instant, or 3 s apart, gave one of them status 4.
 
-**Cause.** A stopping node asks its peers afresh what they have, and took each answer for a copy. A peer that is stopping too still answers, after it has relied on this node's answer. An edge and its backup had the same race. In a cluster of three, the edge's copy of the backup's log hid it.
+**Cause.** A stopping node asks its peers afresh what they have, and took each answer for a copy. A peer that is stopping too still answers, after it has relied on this node's answer. The shelves of an edge and its backup had the same race. Real processes did not show that one, since the edge also had a copy of the backup's log, and exited with 4 for it.
 
 **Fix.** A stopping node says so in each question, and a node that has heard that does not count its volumes. Neither can let its folder go without having asked, so the order of the stops does not matter.
 
