@@ -19,7 +19,7 @@ I first put the flood's loss down to my small `copy_size`, since 24 MiB held. Bu
 
 ## What held
 
-- **Floods.** Two tenants flooded beside a quiet one, in twelve runs of about a minute and 350,000 to 520,000 events. Nodes were killed, paused, stopped and given new disks. The runs had pairs, a small disk, both values of `trust_disk`, and once nodes that went back and forth between 0.9.0 and this build. No node exited by itself. Only the three runs with restarts and 6 MiB or less lost events, and two of them were repeated after the fix and held.
+- **Floods.** Two tenants flooded beside a quiet one, in twelve runs of about a minute and 350,000 to 520,000 events. In all but one, nodes were killed, paused, stopped and given new disks. The runs had pairs, a small disk, both values of `trust_disk`, and once nodes that went back and forth between 0.9.0 and this build. No node exited by itself. Only the three runs with restarts and 6 MiB or less lost events, and two of them were repeated after the fix and held.
 - **Slow stops.** A backup and a standby that had the only copy exited with 4 on stalling disks. Before the fix for slow stops, that backup exited with 0.
 - **Stops together.** An edge and a backup, two backups, and a standby and a backup always left a folder with every event.
 - **Screens that share a client.** With one of two gateways hung, 72 Python sessions all followed their subscriber, at one to three for each client.

@@ -72,7 +72,10 @@ func askGate(t *testing.T, edge http.Handler) (status int) {
 	f := start(t, 0, startEdge(t, edge).URL)
 	r := must(http.NewRequestWithContext(t.Context(), http.MethodGet, f.url+"/gate?id=a&path=p&ttl=30s&kbps=8000", nil))
 	r.Header.Set(api.SubscriberHeader, subscriberOf(0))
-	answer := must(f.clients[false].Do(r))
-	_ = answer.Body.Close()
+	answer, err := f.clients[false].Do(r)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer answer.Body.Close()
 	return answer.StatusCode
 }
