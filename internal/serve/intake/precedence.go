@@ -11,7 +11,7 @@ import (
 // stints each time. So work that is behind anyway stands aside until another party's short calls are answered. See journal/floods.md.
 const (
 	longestAside = 2 * time.Millisecond // It waits no longer at a time, since a slow disk looks the same,
-	workPerAside = 1                    // and for no longer in all than it does not.
+	workPerAside = 3                    // and for no more than a quarter of the time, which is what a tenant that must catch up loses.
 
 	// A party is behind once so many of its stints in a row have been too short, until it has asked for none for a while.
 	stintsBehind = 8
