@@ -35,7 +35,7 @@ type Hosting struct {
 
 	Promised []unit.Generation `pb:"8" since:"9"` // Orders to refound the Arbiter have had these, the latest last.
 
-	// Came is that of the disk which this one is a copy of, or a guess for one that is damaged, until its edge has come to rest on it.
+	// Came is just after that of the disk which this one is a copy of, or a guess for one that is damaged, until its edge has come to rest on it.
 	// A machine that has been replaced can look like either, and its successor's edge never does.
 	Unproven bool `pb:"9" since:"9"`
 }
@@ -101,7 +101,9 @@ func (h *Host) recoverHosting(c disk.Contents) error {
 		switch s.Came = h.Came(); {
 		case h.Origin == Overwritten: // That is still the same machine.
 		case h.Origin == Foreign && !h.node(h.Self).StewardMachine:
-			s.Unproven = true
+			if s.Unproven = true; s.Came != 0 {
+				s.Came++
+			}
 		default:
 			s.Came = 0
 		}

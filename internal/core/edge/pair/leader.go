@@ -458,8 +458,10 @@ func (l *Leader) Settled() bool {
 
 func (l *Leader) inStep() bool { return l.Paired() && l.keepsUp() && !l.said.Leaving && !l.Muted() }
 
-// Paired reports whether home lists both machines.
-func (l *Leader) Paired() bool { return l.agreed && l.Wanted.With != nil }
+// Paired reports whether home lists both machines, and the run is not just waiting to hear home before it drops the other.
+func (l *Leader) Paired() bool {
+	return l.agreed && l.Wanted.With != nil && (!l.sounded || l.lagging < beatsToDrop)
+}
 
 // Overdue reports whether the run has waited for both the standby and home for so long that the standby may be taking over.
 func (l *Leader) Overdue() bool { return l.Bound && l.silent >= beatsToTakeOver-1 || l.Stuck() }

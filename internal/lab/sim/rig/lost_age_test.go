@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 )
 
 func TestADamagedSuccessorDoesNotGiveWayToASecondMachine(t *testing.T) {
@@ -53,5 +56,42 @@ func TestACopyOfAnEarlierFolderOutranksTheMachineThatItReplaces(t *testing.T) {
 		s.StartOn(second)
 		s.Run(5 * time.Second)
 		s.promise(third.Up() && !second.Up() && s.Check.Counts.Breaks == 2, refused, "the copy has been evicted")
+	})
+}
+
+// The edge has yet to rest on the copy, since home has not checked it in.
+func TestACopyThatAwaitsItsHomeOutranksItsOriginal(t *testing.T) {
+	scriptOn(t, network, 2, func(s *stage) {
+		old := s.Machines[s.Others(s.leaderOf(core))[0]]
+		s.stop(old.ID)
+		next := s.Replace(old.ID)
+		next.Disk.Restore(old.Disk.Image())
+		mend := s.loseMessages(func(from, _ unit.NodeID, m wire.Message) bool { return from == old.ID && is[*wire.TakeNumber](m) })
+		s.StartOn(next)
+		s.Run(3 * time.Second)
+		s.StartOn(old)
+		s.Run(3 * time.Second)
+		mend()
+		s.Run(5 * time.Second)
+		s.promise(s.Check.View(next).Ready && !old.Up(), refused, "the copy has been evicted")
+	})
+}
+
+// This is expected to fail. With its age lost, the old machine looks like a damaged successor beside an earlier machine that is off.
+func TestKnownIssueADamagedOldHalfEvictsASuccessorThatWasOff(t *testing.T) {
+	knownBreach(t, pairedNetwork(plan.TrustAlways), refused, func(s *stage, damaged bool) {
+		c := coupleOn(s)
+		old := c.own
+		old.PowerOff()
+		c.replaceHalf(&c.own)
+		if c.own.PowerOff(); damaged {
+			old.Disk.Corrupt(disk.LogID{Kind: disk.Hosting})
+		}
+		c.StartOn(old)
+		c.Net.Connect(old, c.standby)
+		c.Run(8 * time.Second)
+		c.StartOn(c.own)
+		c.Run(8 * time.Second)
+		c.promise(c.own.Up(), refused, "the replacement has been evicted")
 	})
 }

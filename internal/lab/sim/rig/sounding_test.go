@@ -51,3 +51,17 @@ var unpluggings = map[string]func(*couple){
 		c.own.Do(func() { c.Node(c.own.ID).Receive(c.standby.ID, &wire.HungUp{}) })
 	},
 }
+
+func TestALeaderThatAwaitsItsHomeDoesNotCallASilentStandbyPaired(t *testing.T) {
+	couples(t, plan.TrustAlways, func(c *couple) {
+		leader, standby := c.roles()
+		c.Isolate(c.site())
+		standby.Pause()
+		c.Run(time.Second)
+		paired := c.Check.View(leader).Pair.Paired
+		standby.Resume()
+		c.Run(time.Second)
+		c.promiseRenewal()
+		c.promise(!paired, refused, "the leader has said that it is paired")
+	})
+}
