@@ -77,6 +77,8 @@ type start struct {
 	seals  map[unit.NodeID]seal
 
 	answeredAt time.Duration // The other half of its pair last answered it then, or zero.
+	toldOf     unit.Mark     // No word of that half that has come has shown more.
+	numbered   firstWord
 }
 
 // seal is a keeper's first answer to a start. A crash can undo it, and a replaced machine then adds what it has done since, which is tail.
@@ -238,6 +240,8 @@ func (c *custody) Sent(m *world.Machine, to unit.NodeID, message wire.Message) {
 			c.receipted(m, to, sent)
 		case *wire.Sealed:
 			c.sealed(m, to, sent)
+		case *wire.Mirrored:
+			c.answeredOtherHalf(m, sent)
 		case *wire.Register:
 			c.of(to).newest = max(c.of(to).newest, sent.Newest.Number)
 			if c.of(to).keyedFrom = (unit.Mark{}); sent.Key != nil && sent.Key.Covered {

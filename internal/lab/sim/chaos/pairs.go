@@ -504,7 +504,7 @@ func (c *custody) checkMirrored(m *world.Machine, shown *view.Edge) {
 
 func (t *trial) heardOtherHalf(m *world.Machine, said *wire.Mirrored) {
 	if s := t.custody.starts[m]; s != nil && said.Heard != 0 {
-		s.answeredAt = t.Now()
+		s.answeredAt, s.toldOf = t.Now(), later(s.toldOf, said.End)
 	}
 	if said.PutBack != nil && !t.custody.of(m.ID).witness.sawGoBack(m, t.Check.View(m), said) { // It is the operator's word, passed on.
 		t.Check.Insists(m)
@@ -530,6 +530,28 @@ func (w *witness) sawGoBack(m *world.Machine, shown *view.Edge, said *wire.Mirro
 	return w.saw == said.Shift
 }
 
+// firstWord is a half's first answer to a start that has its number. What a superseded leader adds to that half's log
+// afterwards is tail, which a sealed backup would have refused.
+type firstWord struct {
+	seal
+	run unit.RunNumber
+}
+
+func (c *custody) answeredOtherHalf(half *world.Machine, said *wire.Mirrored) {
+	partner, paired := c.cluster.Plan().Partner(half.ID)
+	if !paired || said.Heard == 0 {
+		return
+	}
+	for m, s := range c.starts {
+		if m.ID != partner || !m.Up() {
+			continue
+		}
+		if run := c.cluster.Check.View(m).Run; run != s.numbered.run {
+			s.numbered = firstWord{seal{processOn(half), c.of(half.ID).ownLog(half)}, run}
+		}
+	}
+}
+
 // checkOtherHalf fails a break that passes over a better log on the other half's disk. If that half is silent, it fails
 // one that undoes what a paired leader has confirmed.
 func (c *custody) checkOtherHalf(s *start, shown *view.Edge) {
@@ -540,7 +562,9 @@ func (c *custody) checkOtherHalf(s *start, shown *view.Edge) {
 	for _, other := range c.cluster.Halves(s.on.ID) {
 		has := e.ownLog(other)
 		answers := !slices.Contains(s.harmed, other.ID) && !c.cluster.Check.Insisting(s.on)
-		if other.ID != s.on.ID && answers && has.Compare(shown.From) > 0 && has.Number < shown.Run && (inReach || wasPaired && has.Compare(e.pairedTo) <= 0) {
+		first := s.numbered
+		isTail := first.run == shown.Run && first.by == processOn(other) && later(first.end, s.toldOf).Compare(shown.From) <= 0
+		if other.ID != s.on.ID && answers && has.Compare(shown.From) > 0 && has.Number < shown.Run && (inReach && !isTail || wasPaired && has.Compare(e.pairedTo) <= 0) {
 			c.cluster.Check.Fail(check.WorseLog, "%v starts from %+v, though its other half %v has %+v", s.on, shown.From, other, has)
 		}
 	}
