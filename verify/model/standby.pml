@@ -38,6 +38,9 @@
 #ifndef ERASES
 #define ERASES 0 /* whether a refill takes two steps, of which the first erases the log */
 #endif
+#ifndef SOUNDS
+#define SOUNDS 0 /* whether a leader sounds its home, and whether the first may stop receiving */
+#endif
 
 mtype = { STANDING, NUMBERED, JUDGED, LEADING };
 
@@ -67,6 +70,8 @@ typedef Machine {
 	bool waits, bound, with;
 	bool notes; /* what it has written for Log.paired */
 	byte change, from, provenBy;
+	bool sounded; /* It has asked for the same pairing again since the standby's last word. */
+	byte unmarked; /* The boot mark lacks so many changes. */
 	byte saidShift, saidFrames /* The latter is zero for a log that is not fit. */
 }
 
@@ -96,10 +101,11 @@ byte nextFrame = 2, writes, starts, changes, crashes, losses;
 
 /* Only the properties read these. They are about the first incarnation, since a break fences all before it. */
 byte confirmed = 1, latest = 1, inherited = 1, latestNumber = 1;
+byte deafFrom; /* Nothing that is sent reaches the first leader any more. Its next change was then to be this one. */
 bool revived; /* The machine that was given up has begun a run since. */
 
-bool lost, usurped, needless, stranded, overruled;
-mtype = { TAKEN_OVER, TAKEN_BACK, RESUMED_APART, BOTH_BROKE, RENUMBERED, WENT_ALONE, TOOK_OVER_AND_WENT_ALONE, GAVE_UP }; /* to be reached */
+bool lost, usurped, needless, stranded, overruled, struck;
+mtype = { TAKEN_OVER, TAKEN_BACK, RESUMED_APART, BOTH_BROKE, RENUMBERED, WENT_ALONE, TOOK_OVER_AND_WENT_ALONE, GAVE_UP, SOUNDED }; /* to be reached */
 byte i; /* the machine that takes the step */
 
 #define m machines[i]
@@ -114,6 +120,7 @@ byte i; /* the machine that takes the step */
 #define begins(whole, part) (part != 0 && ((whole) & upTo(part)) == part)
 #define written (m.log.frames | m.unsynced)
 #define synced (m.waits -> m.log.frames & m.has : m.log.frames)
+#define deaf (deafFrom != 0 && m.id == 1)
 #define idle(x) (x.role == STANDING)
 
 #include "reach.h"
@@ -124,7 +131,7 @@ inline copyLog(to, source) {
 }
 
 inline forget() {
-	m.notes = m.log.paired; m.unsynced = 0; m.has = 0; m.saidShift = 0; m.saidFrames = 0
+	m.notes = m.log.paired; m.unsynced = 0; m.has = 0; m.saidShift = 0; m.saidFrames = 0; m.sounded = false
 }
 
 inline dropStart() {
@@ -133,7 +140,7 @@ inline dropStart() {
 
 inline standBy() {
 	forget(); dropStart();
-	m.notes = false; m.filling = false; m.shift++; m.waits = false; m.bound = false; m.with = false; m.change = 0; m.from = 0; m.provenBy = 0
+	m.notes = false; m.filling = false; m.shift++; m.waits = false; m.bound = false; m.with = false; m.change = 0; m.from = 0; m.provenBy = 0; m.unmarked = 0
 }
 
 /* A leader. */
@@ -154,7 +161,7 @@ inline send(replaces) {
 #endif
 
 inline hearStandby() {
-	m.saidShift = other.shift; m.saidFrames = (other.fit -> acknowledged : 0);
+	m.sounded = false; m.saidShift = other.shift; m.saidFrames = (other.fit -> acknowledged : 0);
 	if
 	:: begins(written, m.saidFrames) && other.log.number <= m.log.number -> m.has = m.has | m.saidFrames
 #ifdef NO_SUM /* Logs are compared by their positions. */
@@ -180,11 +187,21 @@ inline confirm() {
 }
 
 inline want(paired) {
-	changes++; m.change++; m.with = paired; m.from = (paired -> m.has : m.from);
+	changes++; m.change++; m.unmarked = 0; m.sounded = false; m.with = paired; m.from = (paired -> m.has : m.from);
 #ifdef NO_WAIT_FIRST
 	m.bound = !paired
 #else
 	m.bound = true
+#endif
+}
+
+inline sound() {
+	changes++; m.sounded = true;
+#ifndef NO_NEW_CHANGE
+	m.change++;
+#endif
+#ifdef NO_MARKED_SOUNDING
+	m.unmarked++
 #endif
 }
 
@@ -200,6 +217,13 @@ inline want(paired) {
 #define answered (toldRun == m.id)
 #else
 #define answered (toldRun == m.id && toldChange == m.change)
+#endif
+
+/* A leader that still receives may have been hung up on, and then drops its standby at once. */
+#ifdef NO_SOUNDING
+#define mayDrop true
+#else
+#define mayDrop (!deaf || m.sounded && answered)
 #endif
 
 #ifdef NO_PROOF
@@ -378,7 +402,11 @@ inline copyPairing(to, source) {
 }
 
 inline keepPairing() {
-	asks.holders = asked.holders; asks.change = asked.change; toldRun = asked.id; toldChange = asked.change;
+	asks.holders = asked.holders; asks.change = asked.change;
+	if
+	:: deafFrom != 0 && asked.id == 1 -> struck = asked.holders != BOTH && asked.change >= deafFrom; assert(!struck)
+	:: else -> toldRun = asked.id; toldChange = asked.change
+	fi;
 #ifndef NO_FROM
 	asks.heard = asks.heard | asked.from
 #endif
@@ -409,7 +437,7 @@ inline act(n) {
 		STEP(leads && m.unsynced == 0 && writes < WRITES, write())
 		STEP(m.unsynced != 0, m.log.frames = written; m.unsynced = 0)
 		STEP(leads && !m.log.broken, confirm())
-		STEP(leads && other.role != LEADING && other.role != JUDGED, hearStandby())
+		STEP(leads && !deaf && other.role != LEADING && other.role != JUDGED, hearStandby())
 #ifdef NO_SEAL
 		STEP(leads, hearStandby())
 #endif
@@ -418,7 +446,9 @@ inline act(n) {
 
 		STEP(leads && !m.bound, m.waits = !m.waits)
 		STEP(leads && !m.with && caughtUp && changes < CHANGES, want(true))
-		STEP(leads && m.with && changes < CHANGES, want(false))
+		STEP(leads && m.with && mayDrop && changes < CHANGES, reach(SOUNDED, m.sounded && answered); want(false))
+		STEP(SOUNDS && leads && m.with && !m.sounded && changes < CHANGES, sound())
+		STEP(SOUNDS && leads && m.id == 1 && m.with && !m.sounded && !deaf, deafFrom = m.change + 1)
 		STEP(ALONE && leads && m.notes != staysPaired, m.notes = staysPaired)
 		STEP(leads && m.notes != m.log.paired, m.log.paired = m.notes)
 		STEP(leads && m.change > 0 && mayTell, tellHome(); hearPairing())
@@ -451,7 +481,7 @@ inline act(n) {
 #elif defined(NO_MARKED_FROM)
 		STEP(leads && crashes < CRASHES, crashes++; forget(); m.waits = m.bound)
 #else
-		STEP(leads && crashes < CRASHES, crashes++; forget(); m.waits = m.bound; m.has = m.from)
+		STEP(leads && crashes < CRASHES, crashes++; forget(); m.waits = m.bound; m.has = m.from; m.change = m.change - m.unmarked; m.unmarked = 0)
 #endif
 		STEP(crashes < CRASHES, crashes++; standBy())
 		STEP(losses < LOSSES, loseDisk())
