@@ -40,6 +40,7 @@ const (
 	beatsToTakeOver = 6  // A standby asks for a run number.
 	beatsToRefuse   = 10 // A leader that still must wait gives its callers an error.
 	beatsToOvertake = 20 // A standby asks although the other machine should have started.
+	beatsToDepose   = 50 // A new machine asks although a leader with its name has not handed over.
 
 	// probation keeps a standby that has held answers up from doing so again at once.
 	probation = time.Second

@@ -331,7 +331,7 @@ func (s *Standby) Ground(newest unit.RunNumber) wire.Ground {
 		return wire.OtherIsLost
 	case s.isCeded():
 		return wire.OtherIsLost
-	case s.Ceding():
+	case s.Ceding(), s.mayDeposeTwin():
 		return wire.GivesWay
 	case s.otherStarts(), s.Leaving, !s.couldStart():
 	case s.log.State.Plan.After(s.c.Plan().Rank()): // That plan may have refounded home.
@@ -344,6 +344,13 @@ func (s *Standby) Ground(newest unit.RunNumber) wire.Ground {
 		return wire.GivesWay
 	}
 	return wire.OnlyHolder
+}
+
+// mayDeposeTwin reports whether a machine with no log has yet to hear that the other has no leader. One with this machine's
+// name may lead it. This one's arrival can unpair them for a moment, in which home would take it for the only holder.
+func (s *Standby) mayDeposeTwin() bool {
+	isNew := s.End() == unit.Mark{} && s.beats < beatsToDepose
+	return isNew && !s.otherIdles() && (s.hears() || s.c.Shown.fit())
 }
 
 // Ceding reports whether a start has left the edge to the other machine, which still has a log, and is starting or may be about to.

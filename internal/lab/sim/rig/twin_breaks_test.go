@@ -158,3 +158,24 @@ func TestALeaderThatAnEmptyTwinDeposesGoesOn(t *testing.T) {
 		})
 	}
 }
+
+// The standby turns to the new machine's connection, so the leader is hung up on, and for a moment home lists only their name.
+func TestALeaderThatStillRunsIsReplacedWithoutABreak(t *testing.T) {
+	couples(t, plan.TrustAlways, func(c *couple) {
+		old := c.own
+		c.keep()
+		mend := c.loseMessages(func(_, _ unit.NodeID, m wire.Message) bool {
+			asked, ok := m.(*wire.Pair)
+			return ok && asked.Pairing.With != nil
+		})
+		old.Do(func() { c.Node(old.ID).Receive(c.standby.ID, &wire.HungUp{}) })
+		c.own = c.Replace(old.ID)
+		c.StartOn(c.own)
+		c.Run(500 * tick)
+		mend()
+		c.Run(10 * time.Second)
+		c.promise(!old.Up(), check.Stuck, "the old machine runs on")
+		c.pairsAgain()
+		c.hasLostNothing(0)
+	})
+}
