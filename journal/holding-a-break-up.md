@@ -21,7 +21,7 @@ Each rule only makes a start wait, or a process stay. None lets a log be continu
 2. **A half stays while its log may be the only whole one.** A twin's number ends it only once that run has checked in. A twin's age ends it only when a leader can do without it, or its own log is of no use. It then takes the edge back, pairs, and hands over.
 3. **Any recent word holds a break up.** A start does not break within 2 s of hearing a fit log in the other holder's name, whoever says otherwise since.
 4. **A holder that lacks what home has heard may be another machine.** The break gives the real one the witnesses' 2 s to speak.
-5. **A copied or damaged disk gets a new age only once its edge rests on it.** Until then a copy is as old as its original, and a damaged disk is the oldest but one. An old machine with a damaged stamp never gets that far, and a damaged successor does at once.
+5. **A copied or damaged disk gets a new age only once its edge rests on it.** Until then a copy is just newer than its original, and a damaged disk is the oldest but one. An old machine with a damaged stamp never gets that far, and a damaged successor does at once.
 
 ## What we did not build, and what failed
 
@@ -43,4 +43,4 @@ Rules 1 and 5 need feature version 9.
 
 ## What is left
 
-A successor that is paused or cut off for over 2 s cannot be told from a dead one. That is [a stated limit](../docs/concepts/limits.md#no-machine-runs-twice), and `TestKnownIssueAWipedOldHalfSpeaksForASuccessorThatIsPaused` shows it for a pair. The checker has no excuse for it, so a very rare seed may still fail.
+A successor that is paused or cut off for over 2 s cannot be told from a dead one. That is [a known issue](../docs/known-issues.md#a-replaced-half-that-boots-with-an-empty-or-damaged-disk-can-displace-its-replacement), and `TestKnownIssueAWipedOldHalfSpeaksForASuccessorThatIsPaused` shows it for a pair. The checker has no excuse for it, so a very rare seed may still fail.

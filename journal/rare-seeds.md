@@ -174,6 +174,6 @@ These failed on builds in between:
 | 1,500 from 280130000 | 5375632a | 1, [since fixed](bugs/a-refounding-stopped-a-pair-for-good.md) |
 
 **280110655, `worse-log`.** A clone broke while its original still led. The standby had told the clone where its log ended. 1.3 ms later it took one more frame from the original, which began a pairing and held no answer, and the clone's verdict came 2 ms after that. The checker compares with the disk at the verdict.
-Nothing was lost. A standby could refuse the frames of a run that it knows to be superseded, but a start that had died with its number would then stop a cut-off pair. Neither the product nor the checker was changed.
+Nothing was lost. A standby could refuse the frames of a run that it knows to be superseded, but a start that had died with its number would then stop a cut-off pair. [The checker was wrong](trying-held-breaks.md#second-reading), and has been changed.
 
 **5001022** is [still open](trying-room-for-moved-traffic.md). A statement does not say which limits its steward has dropped, and a page of it may lack any line. The edge could only guess, so a fix needs a new field.

@@ -16,6 +16,8 @@ A model tester attacked [the rules for twins](holding-a-break-up.md) and [the so
 Six storms struck a loaded pair 426 times, with one or two overlapping faults: cuts in one direction or both, pauses, crashes, stops, power losses and lost disks. They covered both values of `trust_disk`, and two mixed 0.9.0 with this build and then finished the upgrade.
 None of 65,698 admits was lost, no release was undone, nothing was fenced, and the pair was always whole within 6 s of the repair.
 
+After the fixes, three more storms replaced a half 95 times, while the old machine ran on, was paused, or booted sound, damaged or as a copy. The old machine always exited, and nothing was lost or fenced. Before them, three of four such storms had ended in the first find. 478 chaos seeds with pairs, from 290220000, passed too.
+
 Of 32 earlier scripts for pairs and twins, 23 held. Eight show known issues, on both builds. One refills a standby on a nearly full disk, and failed two of four runs on each build. We did not find out whether the log could have fitted.
 
 ## How long answers stall
@@ -54,6 +56,8 @@ The rules that hold a break up only take steps away from `standby` and `ceding`.
 
 **Seed 280110655** was the checker's error. We replayed it on the build that failed. Both backups had been sealed and refused the superseded leader's frame, and the standby took it after its last word, so no start could know of it.
 The checker now holds a break to what the other half had at its first answer after the start's number, to all that it has shown since, and to all that a paired leader has confirmed. The seed then passes, and the planted bug for that rule is still caught, in seven seeds.
+
+One of our own fixes changed a test. With the bug "home checks in a half whose number it has given to the other", its story now ends as `needless-break` and no longer as `stuck`, so the list names that. The story is unchanged.
 
 ## Leads
 

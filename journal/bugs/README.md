@@ -271,6 +271,7 @@ A story is listed once, under the subject of its title.
 - [A break erased the other half's better log](a-break-erased-the-other-halfs-better-log.md)
 - [A break passed over a backup that had returned](a-break-passed-over-a-backup-that-had-returned.md)
 - [A leader acted without hearing its home](a-leader-acted-without-hearing-home.md)
+- [A silent standby was called paired](a-silent-standby-was-called-paired.md)
 - [A refounding stopped a pair for good](a-refounding-stopped-a-pair-for-good.md)
 - [A break passed over a half that was restarting](a-break-passed-over-a-half-that-was-restarting.md)
 - [A change left an edge with no backup that worked](an-edge-had-no-working-backup.md)
@@ -507,6 +508,9 @@ A story is listed once, under the subject of its title.
 - [A replaced half that ran on broke its pair](a-replaced-half-broke-its-pair.md)
 - [A replaced half never exited, and stalled its pair](a-replaced-half-stalled-its-pair.md)
 - [A replaced leader passed for the standby](a-replaced-leader-passed-for-the-standby.md)
+- [A damaged old half evicts a successor that was off](a-damaged-old-half-evicts-a-successor-that-was-off.md)
+- [An original evicted its waiting copy](an-original-evicted-its-waiting-copy.md)
+- [Replacing a running leader fenced its pair](replacing-a-running-leader-fenced-its-pair.md)
 - [An old machine kept the lead of its home](an-old-machine-kept-the-lead-of-its-home.md)
 - [A twin had its pair fenced, and damage made the wrong machine the newer](a-twin-had-its-pair-fenced.md)
 - [An old machine evicted its replacement](an-old-machine-evicted-its-replacement.md)

@@ -57,7 +57,7 @@ var pairBugs = []bug{
 		"edge/start/partner.go", "end, known := m.c.Partner.OtherLog()", "end, known := m.c.Partner.OtherLog(); if BUG { return false, true }"},
 	{"a log that was not fit passes for proven once its refill has begun", check.Lost, "TestAnOldLogThatOutlastsARefillIsStillOld",
 		"edge/pair/standby.go", "s.write(replaced.Frame(), written{}, m.Twice)", "if !BUG { s.write(replaced.Frame(), written{}, m.Twice) }"},
-	{"home checks in a half whose number it has given to the other", check.Stuck, "TestAHalfWhoseNumberIsAnothersIsNotCheckedIn",
+	{"home checks in a half whose number it has given to the other", check.NeedlessBreak, "TestAHalfWhoseNumberIsAnothersIsNotCheckedIn",
 		"steward/session.go", "if l.gaveNumberAway(", "if !BUG && l.gaveNumberAway("},
 	{"a half goes on although the other has its number", check.NeedlessBreak, "TestOfTwoHalvesWithOneNumberOnlyTheRegisteredOneRuns",
 		"edge/pairing.go", "tied = r.awaitsCheckIn()", "tied = !BUG && r.awaitsCheckIn()"},
