@@ -347,6 +347,7 @@ Chaos is the simulator with random faults, and the audit tests real processes. I
 - [Trying the shares](trying-the-shares.md). Three regressions of the new sharing, four cases that it had missed, and a second reading of its search.
 - [Trying the limits](trying-the-limits.md). The operator's tools with millions of reservations, a hundred edges, narrow lines and slow disks.
 - [Trying a record under load](trying-a-record-under-load.md). A tester's four finds at hot edges, on small disks and in fibre cuts, and what held.
+- [Trying the fixes of doors and shelves](trying-the-fixes-of-doors-and-shelves.md). Six more bugs in stops, floods, the gate, the clients and Kamailio, all fixed.
 - [Trying giving way and the export](trying-giving-way-and-the-export.md). Four bugs that fixes had brought in, and three argued cases that all showed.
 - [Trying the hot edge](trying-the-hot-edge.md). No reused byte went astray under faults, but standing aside can halve a busy tenant's rate.
 - [Trying the fixes of rival refoundings](trying-rival-refoundings.md). They held in a mixed fleet, and one older dead end stays open.

@@ -40,6 +40,8 @@ A story is listed once, under the subject of its title.
 - [Sessions clung to a dead edge](sessions-clung-to-a-dead-edge.md)
 - [A Go client stayed with the standby](a-go-client-stayed-with-the-standby.md)
 - [A session renewed at another edge's address](a-session-renewed-at-a-strangers-address.md)
+- [A session with one address renewed at another edge](a-session-with-one-address-renewed-at-a-stranger.md)
+- [A client that started at another edge's address stayed there](a-client-that-started-at-a-strangers-address.md)
 - [A trial ended a moved subscriber's session](a-trial-ended-a-moved-session.md)
 - [A hung gateway hid a session's new edge](a-hung-gateway-hid-a-sessions-new-edge.md)
 - [A new token hid a takeover for two seconds](a-new-token-hid-a-takeover.md)
@@ -602,6 +604,8 @@ A story is listed once, under the subject of its title.
 - [A recalled allowance dropped events, although both backups had been given space](a-recalled-allowance-dropped-events.md)
 - [A restart on a full disk lost events](a-restart-on-a-full-disk-lost-events.md)
 - [A slow stop forgot that it had the only copy of some events](a-slow-stop-forgot-its-only-events.md)
+- [Two nodes that stopped together relied on each other](two-stops-relied-on-each-other.md)
+- [A restart forgot who was flooding](a-restart-forgot-a-flood.md)
 - [A stop overlooked another edge's unreadable volume](a-stop-overlooked-anothers-unreadable-volume.md)
 - [A volume that gave way at once reached no backup](a-volume-that-gave-way-at-once-was-not-lent.md)
 - [A watch waited for ever at another edge's address](a-watch-waits-at-the-wrong-edge.md)
@@ -668,9 +672,11 @@ A story is listed once, under the subject of its title.
 - [A made-up Route booked a call as an emergency, or as another subscriber's](a-made-up-route-booked-a-call.md)
 - [A dialog that did not exist kept a call booked](a-dead-dialog-kept-a-call-booked.md)
 - [A stray request that failed late kept a call booked](a-stray-request-that-failed-late.md)
+- [A stray request ended a live call](a-stray-request-ended-a-live-call.md)
 - [A stopping gateway stopped listening to the edges](a-stopping-gateway-stopped-listening.md)
 - [A takeover ended an Rx search](a-takeover-ended-an-rx-search.md)
 - [The gate took an undecided claim for an id that had ended](the-gate-took-no-answer-for-an-ended-id.md)
+- [The gate passed a viewer whose booking had expired](the-gate-passed-a-viewer-too-late.md)
 - [Kamailio counts no fork that answers late](kamailio-counts-no-late-fork.md)
 - [A restarted Kamailio loses a moved subscriber's call](restarted-kamailio-loses-a-moved-call.md)
 - [Kamailio took silence for a refusal](kamailio-took-silence-for-a-refusal.md)
