@@ -28,7 +28,7 @@ func TestABacklogStandsAsideForOtherPartiesShortCallsOnly(t *testing.T) {
 	})
 }
 
-func TestACallThatIsNeverAnsweredTakesHalfOfABacklogsTime(t *testing.T) {
+func TestACallThatIsNeverAnsweredTakesAQuarterOfABacklogsTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, loud, quiet := &Conn{listener: new(Listener)}, new(Party), new(Party)
 		c.BeginShortCall(quiet)
@@ -40,7 +40,7 @@ func TestACallThatIsNeverAnsweredTakesHalfOfABacklogsTime(t *testing.T) {
 			}
 			time.Sleep(stintTime)
 		}
-		if aside < worked || aside > worked+longestNaps+longestAside {
+		if aside < worked/3 || aside > worked/3+longestNaps+longestAside {
 			t.Errorf("it stands aside for %v and works for %v", aside, worked)
 		}
 	})
