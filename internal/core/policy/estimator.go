@@ -118,11 +118,12 @@ func (e *Estimator) NoRoom(now unit.Mono, rate unit.Kbps) bool {
 // Swamped reports whether the link has no room for a request beside the retries and the hints that the edge has already.
 // Its other links should then keep nothing for it. That is never so of a retry, which must get its turn on all of them at once.
 func (e *Estimator) Swamped(now unit.Mono, r Request) bool {
-	if !e.Advises() || e.holds.total+e.hints.sumUpTo(most) == 0 {
+	hinted, ahead := e.hints.sums()
+	if !e.Advises() || e.holds.total+hinted == 0 {
 		return false
 	}
 	room := e.Room(e.used) // One that could not fit even by itself is in nobody's way.
-	return e.holds.sumUpTo(room)+e.hints.sumUpTo(room)+r.room() > room && e.holds.find(now, r) < 0
+	return e.holds.sumUpTo(room)+ahead+r.room() > room && e.holds.find(now, r) < 0
 }
 
 // PastPromise reports whether the link seems to be past the promised fill, now that this edge uses so much.

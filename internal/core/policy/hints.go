@@ -65,11 +65,14 @@ type Hint struct {
 	among *hints // It outlasts an Estimator that is thrown away.
 	rate  unit.Kbps
 	class HintClass
+	fits  bool // The link had room for it when it came.
 }
 
 // hints are those that stand on one link of an edge.
 type hints struct {
 	byClass    [hintClasses]Hinted
+	likely     unit.Kbps // This is the rate of all but the unlikely ones,
+	ahead      unit.Kbps // and this of those among them that fit.
 	told       []Hinted
 	regraded   bool // One that has been told of is worth less by now.
 	pleads     bool // One that is likely lies below the cut, and has not been told of.
@@ -81,7 +84,7 @@ func (e *Estimator) Hint(rate unit.Kbps) Hint {
 	if e.hints == nil {
 		e.hints = new(hints)
 	}
-	return Hint{among: e.hints, rate: rate}
+	return Hint{among: e.hints, rate: rate, fits: rate <= e.Room(e.used)}
 }
 
 // Expect says how many requests a second the hint stands for at present. It reports whether its link needs a Review.
@@ -96,24 +99,33 @@ func (h *Hint) Expect(perSecond float64) (changed bool) {
 	h.class = class
 	sum := &all.byClass[class]
 	sum.Class, sum.Rate, sum.Count = class, sum.Rate+h.rate, sum.Count+1
+	h.count(h.rate)
 	return true
 }
 
 // End withdraws the hint.
 func (h *Hint) End() {
 	if sum := &h.among.byClass[h.class]; h.class != 0 {
+		h.count(-h.rate)
 		sum.Rate, sum.Count, h.class = sum.Rate-h.rate, sum.Count-1, 0
 	}
 }
 
-// sumUpTo is the rate of those that are likely, in the classes whose mean is no more than a size. The receiver may be nil.
-func (h *hints) sumUpTo(size unit.Kbps) (rate unit.Kbps) {
-	for c := unlikely + 1; h != nil && c < hintClasses; c++ {
-		if class := h.byClass[c]; class.Count > 0 && class.Rate/unit.Kbps(class.Count) <= size {
-			rate += class.Rate
-		}
+func (h *Hint) count(rate unit.Kbps) {
+	if h.class == unlikely {
+		return
 	}
-	return rate
+	if h.among.likely += rate; h.fits {
+		h.among.ahead += rate
+	}
+}
+
+// sums gives the rates of the likely ones, and of those among them that fit. The receiver may be nil.
+func (h *hints) sums() (likely, ahead unit.Kbps) {
+	if h == nil {
+		return 0, 0
+	}
+	return h.likely, h.ahead
 }
 
 // leastHeeded is the lowest class of hints that counts. A link with little to spare has nothing for unlikely ones, and asking

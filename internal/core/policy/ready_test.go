@@ -68,3 +68,22 @@ func TestARequestThatCannotFitSwampsOnlyOthersThatCannot(t *testing.T) {
 		t.Errorf("with the holds %+v", e.holds.list)
 	}
 }
+
+// The two hints are of one class, and the link has room for their mean.
+func TestAHintThatCannotFitIsInNobodysWayBesideOneThatCan(t *testing.T) {
+	var e Estimator
+	now := unit.Mono(time.Second)
+	e.Advised(now, Advice{TooLarge: 900 * unit.Mbps}, tick)
+	huge, fitting := e.Hint(unit.Gbps), e.Hint(600*unit.Mbps)
+	huge.Expect(1)
+	fitting.Expect(1)
+	if huge.class != fitting.class {
+		t.Fatalf("the classes are %d and %d", huge.class, fitting.class)
+	}
+	if e.Swamped(now, Request{ID: 1, Rate: 200 * unit.Mbps}) || !e.Swamped(now, Request{ID: 2, Rate: 400 * unit.Mbps}) {
+		t.Error("a request is not weighed beside just the hint that fits")
+	}
+	if fitting.End(); e.Swamped(now, Request{ID: 2, Rate: 400 * unit.Mbps}) {
+		t.Error("a hint that has ended is still in the way")
+	}
+}
