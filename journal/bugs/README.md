@@ -104,6 +104,7 @@ A story is listed once, under the subject of its title.
 
 - [A class's limit was treated as if it were its whole link](a-class-limit-was-sized-as-its-whole-link.md)
 - [A crowd at a small link starved other edges of a wide one](a-crowd-starved-other-edges-of-a-wide-link.md)
+- [A huge hint hid beside one that fits](a-huge-hint-hid-beside-one-that-fits.md)
 - [Slack that was kept small for a power cut cost everyday rejections](lean-slack-cost-everyday-rejections.md)
 - [Steady requests were rejected on an edge's own uplink](steady-requests-were-rejected-on-an-own-uplink.md)
 - [A cut-off edge hands back what its clients release](cut-off-edge-returns-slack.md)
