@@ -163,6 +163,30 @@ func (c *crowd) rounding(rank int) (sum unit.Kbps) {
 	return sum
 }
 
+// refusedAt reports whether a session's last answer by some moment was a refusal.
+func (s *Session) refusedAt(at time.Duration) bool {
+	by := func(times []time.Duration) int { n, _ := slices.BinarySearch(times, at+1); return n }
+	return by(s.RefusedAt) > by(s.ResumedAt)
+}
+
+// stayingAt returns live copies of the sessions that stood unrefused at some moment. A group's refusal takes its lesser members too.
+func (c *crowd) stayingAt(at time.Duration) (staying []*Session) {
+	for _, s := range c.sessions {
+		takesIt := func(o *Session) bool { return (o == s || s.sharesStream(o) && c.rank(o) <= c.rank(s)) && o.refusedAt(at) }
+		if len(s.RefusedAt) == 0 || !slices.ContainsFunc(c.sessions, takesIt) {
+			revived := *s
+			revived.Expires = unit.Time(unit.Never)
+			staying = append(staying, &revived)
+		}
+	}
+	return staying
+}
+
+// hasSurplusFor reports whether a session that was renewed at some moment could be pardoned, and fitted a bound beside all that stayed.
+func (c *crowd) hasSurplusFor(s *Session, b bound, at time.Duration) bool {
+	return s.Group == "" && c.Plan().Allows(plan.MendedFeatures) && c.free(b, c.stayingAt(at), plan.MaxClasses) >= 0
+}
+
 // fits reports whether the sessions are within every bound, and notes which they exceed.
 func (c *crowd) fits() bool {
 	fits := true
@@ -176,7 +200,7 @@ func (c *crowd) fits() bool {
 
 // ExpectRelief follows the sessions on a link whose capacity or limits have just been lowered. They must fit within two ttls and a margin,
 // unless the first of several classes is too much by itself. None may end that would fit if the lesser classes left,
-// and none that was refused may be renewed while the excess lasts.
+// and one that was refused may be renewed while an excess lasts only if all that are not refused then fit that bound.
 func (c *Cluster) ExpectRelief(sessions []*Session, limits []unit.Kbps, capacity unit.Kbps, margin time.Duration) {
 	const step = 10 * time.Millisecond
 	k := &crowd{Cluster: c, sessions: sessions, bounds: []bound{{room: capacity}}}
@@ -204,13 +228,16 @@ func (c *Cluster) ExpectRelief(sessions []*Session, limits []unit.Kbps, capacity
 	}
 	c.Run(ttl + margin)
 	for _, s := range sessions {
-		resumedEarly := func(b bound) bool { return b.first <= k.rank(s) && len(s.ResumedAt) > 0 && b.overAt >= s.ResumedAt[0] }
+		resumedEarly := func(b bound) bool {
+			crowds := func(at time.Duration) bool { return b.overAt >= at && !k.hasSurplusFor(s, b, at) }
+			return b.first <= k.rank(s) && slices.ContainsFunc(s.ResumedAt, crowds)
+		}
 		switch {
 		case len(s.RefusedAt) == 0 && c.Lives(s):
 		case !mustGive[k.rank(s)]:
 			c.Check.Fail(check.WrongWay, "%s on n%d has given way, though its class %q need not", s.ID, s.Edge, s.Class)
 		case slices.ContainsFunc(k.bounds, resumedEarly):
-			c.Check.Fail(check.WrongWay, "%s on n%d was refused at %v and renewed at %v, while the excess lasted", s.ID, s.Edge, s.RefusedAt[0], s.ResumedAt[0])
+			c.Check.Fail(check.WrongWay, "%s on n%d was refused at %v and renewed at %v, while the excess lasted and with no surplus for it", s.ID, s.Edge, s.RefusedAt, s.ResumedAt)
 		case !k.hadToGiveWay(s):
 			c.Check.Fail(check.WrongWay, "%s on n%d was refused, though its %d kbps fit beside its class %q and those before it", s.ID, s.Edge, s.Rate, s.Class)
 		}
