@@ -2,6 +2,7 @@ package quota
 
 import (
 	"cmp"
+	"slices"
 
 	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
@@ -19,6 +20,19 @@ func (q *Accounts) pardoned(s *Share, g Giver, rate unit.Kbps) bool {
 // mayPardonFor reports whether a share is to count a giver that another link has refused, so that some of its own refused may stay.
 func (q *Accounts) mayPardonFor(s *Share, g Giver) bool {
 	return g.group == usage.Group{} && s.relief().Excess && s.relief().Kept == 0 && q.plan.Allows(plan.MendedFeatures)
+}
+
+// reliesOnGoing returns the index of a share that has been refusing fewer because it counts a giver as going, or -1.
+// It would have to refuse another for the giver's return. Only the raising of a link is worth that, since it undoes the refusal's cause.
+func (q *Accounts) reliesOnGoing(shares []*Share, g Giver, rate unit.Kbps) int {
+	relies := func(s *Share) bool {
+		return s.GaveWay() && s.relief().Excess && q.Refused(s, g) && !q.pardoned(s, g, rate)
+	}
+	i := slices.IndexFunc(shares, relies)
+	if i >= 0 && slices.ContainsFunc(shares, func(s *Share) bool { return s.raisedIn == q.plan.Rank() }) {
+		return -1
+	}
+	return i
 }
 
 // takeBack follows a renewal that no share refuses. Any that had refused it counts it as staying again.

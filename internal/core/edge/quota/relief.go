@@ -217,6 +217,9 @@ func (q *Accounts) GiveWay(shares []*Share, g Giver, rate unit.Kbps) (refusal *c
 		return q.Refusal(s, g) != nil && !q.pardoned(s, g, rate) || r.Excess && r.Cut != nil && r.Cut.Refuses(g.rank, q.frees(s, g, rate), q.useOf(s, g.rank))
 	}
 	i := slices.IndexFunc(shares, refuses)
+	if i < 0 {
+		i = q.reliesOnGoing(shares, g, rate)
+	}
 	if i < 0 || g.rank < policy.FirstToGiveWay(len(q.plan.Classes)) {
 		q.takeBack(shares, g)
 		return nil

@@ -83,6 +83,25 @@ func TestASessionThatOnlyOneLinkRefusedRenewsOnceThatLinkIsRaised(t *testing.T) 
 	})
 }
 
+// The detour refuses the film, the core gives its room to the show, and then the detour has room again.
+func TestASessionStaysRefusedOnceAnotherLinkHasGivenItsRoomAway(t *testing.T) {
+	scriptOn(t, ranked, 2, func(s *stage) {
+		film, show := s.admitted(0, "tv", unit.Gbps, "core", "detour"), s.admitted(0, "tv", unit.Gbps, "core")
+		s.admitted(1, "calls", 4*unit.Gbps, "core")
+		leaving := s.admitted(2, "calls", 2*unit.Gbps, "detour")
+		s.lowerCore(5 * unit.Gbps)
+		s.promise(!s.renewsInASecond(0, show), check.WrongWay, "the show does not give way at first")
+		s.edit(func(net *topology.Topology) { net.Links[detour].Capacity = 2 * unit.Gbps })
+		s.promise(!s.renewsInASecond(0, film), check.WrongWay, "the film does not give way")
+		s.promise(s.renewsInASecond(0, show), refused, inVain)
+		s.ask(2, call.Request{Op: call.Release, ID: leaving.ID})
+		for range 3 {
+			s.promise(!s.renewsInASecond(0, film), check.WrongWay, "the film is renewed though the core lacks its room")
+			s.promise(s.renewsInASecond(0, show), refused, inVain)
+		}
+	})
+}
+
 // In the control the sessions have no group.
 func TestKnownIssueNoSurplusGoesBackToAGroup(t *testing.T) {
 	knownBreach(t, ranked, refused, func(s *stage, grouped bool) {
