@@ -102,7 +102,7 @@ func (h *Host) recoverHosting(c disk.Contents) error {
 		case h.Origin == Overwritten: // That is still the same machine.
 		case h.Origin == Foreign && !h.node(h.Self).StewardMachine:
 			if s.Unproven = true; s.Came != 0 {
-				s.Came++
+				s.Came = max(s.Came, plan.FirstFounding) + 1 // It outranks its original, even once that is damaged.
 			}
 		default:
 			s.Came = 0

@@ -60,12 +60,20 @@ func TestACopyOfAnEarlierFolderOutranksTheMachineThatItReplaces(t *testing.T) {
 }
 
 // The edge has yet to rest on the copy, since home has not checked it in.
-func TestACopyThatAwaitsItsHomeOutranksItsOriginal(t *testing.T) {
+func TestACopyThatAwaitsItsHomeOutranksItsOriginal(t *testing.T) { copyOutranksOriginal(t, false) }
+
+func TestACopyThatAwaitsItsHomeOutranksItsDamagedOriginal(t *testing.T) {
+	copyOutranksOriginal(t, true)
+}
+
+func copyOutranksOriginal(t *testing.T, damaged bool) {
 	scriptOn(t, network, 2, func(s *stage) {
 		old := s.Machines[s.Others(s.leaderOf(core))[0]]
 		s.stop(old.ID)
 		next := s.Replace(old.ID)
-		next.Disk.Restore(old.Disk.Image())
+		if next.Disk.Restore(old.Disk.Image()); damaged {
+			old.Disk.Corrupt(disk.LogID{Kind: disk.Hosting})
+		}
 		mend := s.loseMessages(func(from, _ unit.NodeID, m wire.Message) bool { return from == old.ID && is[*wire.TakeNumber](m) })
 		s.StartOn(next)
 		s.Run(3 * time.Second)
