@@ -168,6 +168,7 @@ A story is listed once, under the subject of its title.
 - [A forecast ignored class limits](a-forecast-ignored-class-limits.md)
 - [An order to give way outlived its plan](an-order-to-give-way-outlived-its-plan.md)
 - [An undone lowering ended sessions on another link](an-undone-lowering-ended-sessions-on-another-link.md)
+- [A session renewed into room that was given away](a-session-renewed-into-room-that-was-given-away.md)
 - [The two directions of a call moved apart](the-directions-of-a-call-moved-apart.md)
 - [An edge's clean restart made a session give way in vain](a-clean-restart-lost-the-choice-of-who-gives-way.md)
 - [An urgent move starved beside lesser sessions](an-urgent-move-starved-beside-lesser-sessions.md)
@@ -513,6 +514,7 @@ A story is listed once, under the subject of its title.
 - [A replaced leader passed for the standby](a-replaced-leader-passed-for-the-standby.md)
 - [A damaged old half evicts a successor that was off](a-damaged-old-half-evicts-a-successor-that-was-off.md)
 - [An original evicted its waiting copy](an-original-evicted-its-waiting-copy.md)
+- [A damaged original evicted its waiting copy](a-damaged-original-evicted-its-waiting-copy.md)
 - [Replacing a running leader fenced its pair](replacing-a-running-leader-fenced-its-pair.md)
 - [An old machine kept the lead of its home](an-old-machine-kept-the-lead-of-its-home.md)
 - [A twin had its pair fenced, and damage made the wrong machine the newer](a-twin-had-its-pair-fenced.md)
