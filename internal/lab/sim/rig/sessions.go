@@ -172,7 +172,9 @@ func (s *Session) refusedAt(at time.Duration) bool {
 // stayingAt returns live copies of the sessions that stood unrefused at some moment. A group's refusal takes its lesser members too.
 func (c *crowd) stayingAt(at time.Duration) (staying []*Session) {
 	for _, s := range c.sessions {
-		takesIt := func(o *Session) bool { return (o == s || s.sharesStream(o) && c.rank(o) <= c.rank(s)) && o.refusedAt(at) }
+		takesIt := func(o *Session) bool {
+			return (o == s || s.sharesStream(o) && c.rank(o) <= c.rank(s)) && o.refusedAt(at)
+		}
 		if len(s.RefusedAt) == 0 || !slices.ContainsFunc(c.sessions, takesIt) {
 			revived := *s
 			revived.Expires = unit.Time(unit.Never)
