@@ -230,6 +230,7 @@ The [bug stories](bugs/README.md) have an index of their own, and [experiments](
 - [Chasing the tail on one busy core](busy-core.md). What delays the slowest answers under load.
 - [A hot edge's storage, without garbage or bursts](hot-edge-storage.md). Frames, volumes and copies lie in memory that is used again.
 - [An edge's own path, beside a bare server](one-wake-up.md). Counting the context switches of one request.
+- [The fleet, after its edges lost their garbage](the-fleet-without-garbage.md). On 287 machines the busiest edges gain, and the median one does not.
 - [A lone request's path, and its packets](a-lone-requests-path.md). Datagrams, huge pages and three other changes gain nothing at p99 on separate machines.
 - [Copies that wake nobody](copies-wake-nobody.md). Backups read their copies when they are awake anyway.
 - [One processor, until an edge needs more](one-processor.md). An edge saves CPU by using only one of Go's processors.

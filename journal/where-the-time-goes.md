@@ -1,5 +1,7 @@
 # Where the time goes at full size
 
+[A later run](the-fleet-without-garbage.md) has this table for edges that make no garbage.
+
 ## The question
 
 The target is 1,000 machines at 250,000 reserves a second, with every edge within 5 ms. No release has run it with one edge to a machine.
