@@ -179,3 +179,21 @@ func TestALeaderThatStillRunsIsReplacedWithoutABreak(t *testing.T) {
 		c.hasLostNothing(0)
 	})
 }
+
+// This is expected to fail. The leader goes on alone, and its replacement hears no other half. In the control the leader is off.
+func TestKnownIssueALeaderThatIsReplacedBesideAPausedStandbyIsFenced(t *testing.T) {
+	knownBreach(t, pairedNetwork(plan.TrustAlways), check.NeedlessBreak, func(s *stage, runsOn bool) {
+		c := coupleOn(s)
+		old := c.own
+		if c.keep(); !runsOn {
+			old.PowerOff()
+		}
+		c.standby.Pause()
+		c.own = c.Replace(old.ID)
+		c.StartOn(c.own)
+		c.Run(1500 * time.Millisecond)
+		c.standby.Resume()
+		c.Run(10 * time.Second)
+		c.promise(c.Check.Counts.Breaks == 0, check.NeedlessBreak, "the pair has been fenced")
+	})
+}
