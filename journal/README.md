@@ -354,7 +354,7 @@ Chaos is the simulator with random faults, and the audit tests real processes. I
 - [Trying the fixes of rival refoundings](trying-rival-refoundings.md). They held in a mixed fleet, and one older dead end stays open.
 - [Trying the held breaks](trying-held-breaks.md). Four finds beside twins, and how long a pair stalls when its home is distant.
 - [Trying the upgrade and the last doors](trying-the-upgrade-and-the-last-doors.md). Six upgrades under load with TLS lost nothing, and one huge hint still got in the way.
-- [Trying the fixes of pardons and twins](trying-the-fixes-of-pardons-and-twins.md). Two bugs that fixes had brought in or left, and a check that took a pardon for a fault.
+- [Trying the fixes of pardons and twins](trying-the-fixes-of-pardons-and-twins.md). Three bugs that fixes had brought in or left, and a check that took a pardon for a fault.
 - [What became of the 81 known issues](fate-of-the-known-issues.md). Which of them the rebuilt recovery ended.
 - [What became of the limits that the fifth release admitted](state-of-the-admitted-limits.md). An older review of the same kind. **Superseded** by [What became of the 81 known issues](fate-of-the-known-issues.md). Its list is out of date.
 - [Attacking the recovery rules in Spin](recovery-model.md). The holes that a model found in the earlier recovery. **Partly superseded** by [Modelling continue or break](continue-or-break-models.md). That model and that recovery are gone.

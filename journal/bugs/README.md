@@ -516,6 +516,7 @@ A story is listed once, under the subject of its title.
 - [An original evicted its waiting copy](an-original-evicted-its-waiting-copy.md)
 - [A damaged original evicted its waiting copy](a-damaged-original-evicted-its-waiting-copy.md)
 - [Replacing a running leader fenced its pair](replacing-a-running-leader-fenced-its-pair.md)
+- [A paused standby lets a replacement fence its pair](a-paused-standby-lets-a-replacement-fence-its-pair.md)
 - [An old machine kept the lead of its home](an-old-machine-kept-the-lead-of-its-home.md)
 - [A twin had its pair fenced, and damage made the wrong machine the newer](a-twin-had-its-pair-fenced.md)
 - [An old machine evicted its replacement](an-old-machine-evicted-its-replacement.md)

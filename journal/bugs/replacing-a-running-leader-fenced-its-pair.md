@@ -13,6 +13,6 @@ Chaos missed it, since it cuts a half off before it replaces it.
 
 **Cost.** A new pair's first half starts 0.6 s later if the other is off. A break waited 2 s for a silent half already.
 
-**What is left.** A leader that cannot pair within 5 s is still superseded, as an edge with no standby is.
+**What is left.** A leader that cannot pair within 5 s is still superseded, as an edge with no standby is. So is one [whose standby is silent for 0.6 s](a-paused-standby-lets-a-replacement-fence-its-pair.md).
 
 **Test.** `TestALeaderThatStillRunsIsReplacedWithoutABreak` failed before.
