@@ -413,6 +413,7 @@ These say how things are measured, and what each round of changes cost. [Figures
 These are records. Their figures, and some of the mechanisms that they measured, belong to the commits that they name.
 
 - [Checking the fixes of losses](checking-the-fixes-of-losses.md)
+- [Checking the faster edge, and the new shares](checking-the-faster-edge.md). Chaos, the audit and the testers' scripts, and three scripts that did not hold.
 - [The figures of 0.9.0, run by run](figures-of-0.9.0.md)
 - [The figures before they were measured again for 0.9.0](figures-before-0.9.0.md)
 - [The figures, as published with 36f29d99](figures-at-36f29d99.md)
